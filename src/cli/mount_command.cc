@@ -61,7 +61,7 @@ Result<ExitCode> run_daemon(const MountOptions& options, const std::string& log_
   // An inherited descriptor would keep a pipe of the caller open, or its file system busy.
   constexpr int kReadyDescriptor = STDERR_FILENO + 1;
   ::dup2(ready_descriptor, kReadyDescriptor);
-  ::close_range(kReadyDescriptor + 1, ~0U, 0);
+  if (::close_range(kReadyDescriptor + 1, ~0U, 0) != 0) return make_system_error(errno, "close_range");
   ::fcntl(kReadyDescriptor, F_SETFD, FD_CLOEXEC);
   UniqueDescriptor ready_pipe(kReadyDescriptor);
   UniqueDescriptor log_file;
@@ -112,6 +112,7 @@ Result<ExitCode> run_mount_command(const GlobalOptions& global, const MountArgum
   if (const Status status = apply_mount_options(arguments.option_names, options); !status) {
     return report_usage_error(status.error().message);
   }
+  RIDGE_TRY(check_mount_requirements(options));
   RIDGE_ASSIGN(options.mount_point, resolve_mount_point(arguments.mount_point));
   if (!arguments.is_foreground) return start_daemon(options, arguments.log_path);
   RIDGE_TRY(run_mount_process(options, [] {}));

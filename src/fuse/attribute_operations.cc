@@ -73,8 +73,7 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   request.mark_as_repeatable();
   MountContext& context = request.get_context();
   const pid_t thread_id = request.get_thread_id();
-  context.recent_lookups.erase(thread_id);
-  if (thread_id == 0) context.anonymous_lookups.record_getattr(inode_id);
+  context.rename_races.record_getattr(thread_id);
   if (const std::optional<Attributes> placeholder =
           make_placeholder_attributes(context, inode_id, thread_id)) {
     const struct stat status = to_stat(*placeholder);
@@ -86,15 +85,13 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   const bool is_refresh = context.refresher.is_refresh_thread(thread_id);
   RIDGE_CO_ASSIGN(const Attributes attributes,
                   co_await fetch_attributes(request, inode_id, is_inode_locked || is_refresh));
-  // With `default_permissions`, this is the only request of chdir(2). A working directory must get no alias.
-  if (attributes.type == FileType::kDirectory && context.has_default_permissions &&
-      context.directory_nodes.uses_aliases()) {
+  // This is the only request of chdir(2). A working directory must get no alias.
+  if (attributes.type == FileType::kDirectory && context.directory_nodes.uses_aliases()) {
     const int64_t number = (co_await read_system_call(thread_id)).number;
     if (number == SYS_chdir || number == SYS_fchdir)
       context.directory_nodes.mark_as_working_directory(request.get_node_id());
   }
-  if (inode_id == kRootInode && context.has_default_permissions)
-    co_await context.refresher.prepare_root_reply(attributes);
+  if (inode_id == kRootInode) co_await context.refresher.prepare_root_reply(attributes);
   // lseek(2) returns the kernel's size. The kernel discards this reply if it applies another one first, and
   // that one may be older.
   if (is_inode_locked && !is_refresh && context.refresher.find_reported_size(inode_id) != attributes.size)
@@ -114,15 +111,13 @@ Task<Result<Attributes>> change_attributes(Request& request, InodeId inode_id,
                     co_await truncate_opened_file(request, inode_id));
     if (truncated) co_return *truncated;
   }
-  Credentials credentials = request.get_credentials();
-  Result<Attributes> attributes = co_await request.get_client().set_attributes(credentials, inode_id, change);
+  Result<Attributes> attributes =
+      co_await request.get_client().set_attributes(request.get_credentials(), inode_id, change);
   if (!attributes.has_error_code(ErrorCode::kStaleHandle)) co_return attributes;
-  credentials.is_prechecked = request.get_context().has_default_permissions;
-  co_return request.get_context().special_inodes.change_unlinked_inode(credentials, inode_id, change);
+  co_return request.get_context().special_inodes.change_unlinked_inode(inode_id, change);
 }
 
 Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange change) {
-  RIDGE_CO_TRY(co_await refuse_file_alias(request, inode_id));
   MountContext& context = request.get_context();
   // A later write-back of earlier stores would replace the time, and clear the set-id bits.
   const bool has_set_id_bits = (change.mode.value_or(0) & (S_ISUID | S_ISGID)) != 0;
@@ -182,19 +177,6 @@ Task<Status> handle_truncate(Request& request, InodeId inode_id, uint64_t handle
   }
   co_await reply_with_forced_size(request, reply_scope, ForcedReplyKind::kTruncation, attributes,
                                   *change.size);
-  co_return {};
-}
-
-Task<Status> handle_access(Request& request, InodeId inode_id, AccessMask access) {
-  request.mark_as_repeatable();
-  request.get_context().recent_lookups.erase(request.get_thread_id());
-  const Credentials credentials = request.get_credentials();
-  Result<InodeReply> reply =
-      co_await request.get_namespace().get_inode(credentials, inode_id, {.access = access});
-  RIDGE_CO_TRY(reply);
-  // chdir(2) sends this request.
-  if (access == kExecuteAccess)
-    request.get_context().directory_nodes.mark_as_working_directory(request.get_node_id());
   co_return {};
 }
 
@@ -339,11 +321,8 @@ void add_attribute_operations(fuse_lowlevel_ops& operations) {
       start_request(request, handle_setattr, to_inode_id(request, node), change);
     }
   };
-  operations.access = [](fuse_req_t request, fuse_ino_t node, int mask) {
-    start_request(request, handle_access, to_inode_id(request, node), mask);
-  };
   operations.statfs = [](fuse_req_t request, fuse_ino_t node) {
-    start_request(request, handle_statfs, to_inode_id(request, node));
+    start_unchecked_request(request, handle_statfs, to_inode_id(request, node));
   };
   operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, size_t capacity) {
     start_request(request, handle_getxattr, to_inode_id(request, node), name, capacity);

@@ -258,24 +258,6 @@ Status store_bytes(pid_t thread_id, uint64_t address, std::string_view bytes) {
                     address);
 }
 
-// Returns the components that need a lookup.
-std::vector<std::string> read_path_components(pid_t thread_id, uint64_t address) {
-  const std::vector<char> text = read_array<char>(thread_id, address, PATH_MAX);
-  std::vector<std::string> components =
-      absl::StrSplit(std::string(text.begin(), std::ranges::find(text, '\0')), '/', absl::SkipEmpty());
-  std::erase_if(components, [](const std::string& name) { return name == "." || name == ".."; });
-  return components;
-}
-
-// Returns the addresses of the old and the new path.
-std::optional<std::pair<uint64_t, uint64_t>> find_rename_paths(const SystemCall& call) {
-#ifdef SYS_rename
-  if (call.number == SYS_rename) return std::pair(call.arguments[0], call.arguments[1]);
-#endif
-  if (call.number != SYS_renameat && call.number != SYS_renameat2) return std::nullopt;
-  return std::pair(call.arguments[1], call.arguments[3]);
-}
-
 }  // namespace
 
 Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, Bytes data, bool is_at_possible_size,
@@ -330,27 +312,6 @@ Task<Status> fill_mapped_buffer(DirectTransfer transfer, ByteChain data, std::ve
     return {};
   };
   co_return co_await threads.run(std::move(fill_buffer));
-}
-
-Task<bool> is_rename_call(pid_t thread_id) {
-  co_return find_rename_paths(co_await read_system_call(thread_id)).has_value();
-}
-
-Task<bool> is_rename_target_lookup(pid_t thread_id, std::string old_name, std::string new_name,
-                                   ThreadPool& threads) {
-  const auto addresses = find_rename_paths(co_await read_system_call(thread_id));
-  if (!addresses) co_return false;
-  const auto compare_paths = [thread_id, addresses = *addresses, old_name, new_name] {
-    const std::vector<std::string> old_path = read_path_components(thread_id, addresses.first);
-    const std::vector<std::string> new_path = read_path_components(thread_id, addresses.second);
-    if (old_path.empty() || new_path.empty() || old_path.back() != old_name || new_path.back() != new_name)
-      return false;
-    // The kernel looks up the directories of both paths, and then the old name.
-    const bool has_directories = old_path.size() + new_path.size() > 2;
-    return std::ranges::count(new_path, new_name) == 1 &&
-           std::ranges::count(old_path, new_name) == (has_directories && old_name == new_name ? 1 : 0);
-  };
-  co_return co_await threads.run(compare_paths);
 }
 
 }  // namespace ridge

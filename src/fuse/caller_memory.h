@@ -5,8 +5,6 @@
 
 #include <sys/types.h>
 
-#include <string>
-
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/result.h"
@@ -36,12 +34,5 @@ Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, Bytes data, 
 // if the mount may not inspect the thread. The request must not be answered before it returns.
 Task<Status> fill_mapped_buffer(DirectTransfer transfer, ByteChain data, std::vector<InodeId> inode_ids,
                                 ThreadPool& threads);
-
-// False also if the mount may not inspect the thread.
-Task<bool> is_rename_call(pid_t thread_id);
-// True if the thread renames `old_name` to `new_name`, and has no other reason to start its call with a
-// lookup of `new_name`. False if the mount may not inspect the thread.
-Task<bool> is_rename_target_lookup(pid_t thread_id, std::string old_name, std::string new_name,
-                                   ThreadPool& threads);
 
 }  // namespace ridge

@@ -33,21 +33,6 @@ NodeId DirectoryNodes::add_reference(const NodeLink& link, InodeId inode_id) {
   return node_id;
 }
 
-NodeId DirectoryNodes::add_file_alias(InodeId inode_id) {
-  nodes_[++last_node_id_] = {.inode_id = inode_id, .reference_count = 1, .is_file_alias = true};
-  return last_node_id_;
-}
-
-bool DirectoryNodes::is_file_alias(NodeId node_id) const {
-  const auto entry = nodes_.find(node_id);
-  return entry != nodes_.end() && entry->second.is_file_alias;
-}
-
-void DirectoryNodes::detach_node(InodeId inode_id, NodeId parent_id) {
-  const auto entry = ids_by_inode_and_parent_.find({inode_id, parent_id});
-  if (entry != ids_by_inode_and_parent_.end()) remove_from_indexes(entry->second);
-}
-
 void DirectoryNodes::remove_references(NodeId node_id, uint64_t count) {
   if (!is_directory_node(node_id) || node_id == kRootNodeId) return;
   Node& node = nodes_.at(node_id);
@@ -83,23 +68,12 @@ void DirectoryNodes::mark_as_working_directory(NodeId node_id) {
   }
 }
 
-std::optional<InodeId> DirectoryNodes::find_working_directory(const NodeLink& link) const {
-  for (auto entry = ids_by_link_.lower_bound({link, 0}); entry != ids_by_link_.end() && entry->first == link;
-       ++entry) {
-    const Node& node = nodes_.at(entry->second);
-    if (node.contains_working_directory) return node.inode_id;
-  }
-  return std::nullopt;
-}
-
 std::optional<NodeId> DirectoryNodes::find_movable_node(NodeId parent_id, InodeId inode_id) const {
   if (ids_by_inode_and_parent_.contains({inode_id, parent_id})) return std::nullopt;
   for (auto entry = ids_by_inode_and_parent_.lower_bound({inode_id, 0});
        entry != ids_by_inode_and_parent_.end() && entry->first.first == inode_id; ++entry) {
     const Node& node = nodes_.at(entry->second);
-    if ((!node.contains_working_directory && !are_all_nodes_movable_) ||
-        may_be_ancestor(entry->second, parent_id))
-      continue;
+    if (may_be_ancestor(entry->second, parent_id)) continue;
     const auto old_parent = nodes_.find(node.link.parent_id);
     if (old_parent != nodes_.end() && old_parent->second.inode_id != nodes_.at(parent_id).inode_id) {
       return entry->second;

@@ -29,8 +29,7 @@ struct NodeLink {
   size_t name_hash = 0;
 };
 
-// Assigns the node ids of directories (journal/260-directory-nodes.md). Any other node id is an inode id,
-// or an alias of a file (journal/bugs/g1-rename-race.md).
+// Assigns the node ids of directories (journal/260-directory-nodes.md). Any other node id is an inode id.
 //
 // The kernel keeps a directory's node below one parent. If a lookup returns it below another, the kernel
 // tries to move it, and fails with ESTALE or ELOOP if a lock is taken or its tree has the opposite nesting.
@@ -46,11 +45,6 @@ class DirectoryNodes {
 
   // Returns the node for a reply that names the directory as `link`. Each call adds one reference.
   NodeId add_reference(const NodeLink& link, InodeId inode_id);
-  // Returns a new node with one reference, which no other reply names.
-  NodeId add_file_alias(InodeId inode_id);
-  bool is_file_alias(NodeId node_id) const;
-  // The next add_reference() of the directory below `parent_id` returns a new node.
-  void detach_node(InodeId inode_id, NodeId parent_id);
   void remove_references(NodeId node_id, uint64_t count);
   // Call it when the kernel has taken the reply to a rename, which moves the node itself.
   void record_rename(const NodeLink& source, const NodeLink& destination);
@@ -70,16 +64,12 @@ class DirectoryNodes {
     add_requests(node_id, 1);
     return absl::Cleanup([this, node_id] { add_requests(node_id, -1); });
   }
+  // Marks the node and its ancestors as parts of a working directory's path.
+  void mark_as_working_directory(NodeId node_id);
 
   // getcwd(2) and ".." follow another client's rename only if the kernel does move the node.
 
-  // Marks the node and its ancestors as parts of a working directory's path.
-  void mark_as_working_directory(NodeId node_id);
-  // For a mount that gets no request from chdir(2): find_movable_node() then needs no mark.
-  void make_all_nodes_movable() { are_all_nodes_movable_ = true; }
-  // Returns the directory of a marked node that has this name.
-  std::optional<InodeId> find_working_directory(const NodeLink& link) const;
-  // Returns a marked node that the kernel has below another directory and may move below `parent_id`.
+  // Returns a node that the kernel has below another directory and may move below `parent_id`.
   std::optional<NodeId> find_movable_node(NodeId parent_id, InodeId inode_id) const;
   // Adds one reference. The node's parent is unknown, and no other reply names the node, until finish_move().
   void begin_move(NodeId node_id, const NodeLink& destination);
@@ -93,7 +83,6 @@ class DirectoryNodes {
     int request_count = 0;
     int open_count = 0;
     bool is_replaced = false;
-    bool is_file_alias = false;
     // True if the kernel has the node below `link.parent_id`, and the node is in both indexes.
     bool is_indexed = false;
     bool contains_working_directory = false;
@@ -112,7 +101,6 @@ class DirectoryNodes {
   BoundedCache<InodeId, bool> pinned_directories_;
   NodeId last_node_id_ = kRootNodeId;
   bool uses_aliases_ = false;
-  bool are_all_nodes_movable_ = false;
 };
 
 }  // namespace ridge

@@ -55,7 +55,6 @@ Task<Status> handle_opendir(Request& request, InodeId inode_id, fuse_file_info f
   request.mark_as_repeatable();
   MountContext& context = request.get_context();
   const NodeId node_id = request.get_node_id();
-  context.recent_lookups.erase(request.get_thread_id());
   // ESTALE repeats the lookup. A path such as "." leads to the same node again, and must still be opened.
   const NodeId* refused_node_id = context.refused_node_ids.find(request.get_thread_id());
   if ((refused_node_id == nullptr || *refused_node_id != node_id) &&
@@ -136,7 +135,7 @@ void add_directory_operations(fuse_lowlevel_ops& operations) {
     start_request(request, handle_fsyncdir, to_inode_id(request, node));
   };
   operations.releasedir = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* file) {
-    start_request(request, handle_releasedir, file->fh);
+    start_unchecked_request(request, handle_releasedir, file->fh);
   };
 }
 

@@ -3,6 +3,7 @@
 #include "fuse/caller_memory.h"
 #include "fuse/linux_capabilities.h"
 #include "fuse/operations.h"
+#include "fuse/private_mount.h"
 #include "fuse/session.h"
 #include "fuse/system_call.h"
 
@@ -67,6 +68,8 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
   auto read = info.lock_owner != 0 ? handle->file.read(offset, size)
                                    : read_fenced_pages(request, handle->file, {offset, offset + size});
   RIDGE_CO_ASSIGN(ByteChain data, co_await read);
+  // The kernel pads a short page with zeros up to its size of the file.
+  if (info.lock_owner == 0 && data.size() < size) RIDGE_CO_TRY(check_mount_path(request));
   MountContext& context = request.get_context();
   if (info.lock_owner != 0 && context.fence_finder.has_fences()) {
     auto fences = context.fence_finder.list_fences(request.get_thread_id(), /*is_change=*/false);
@@ -496,7 +499,8 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
                         fuse_file_info* file) {
     FuseSession& session = get_context(request).session;
     if (file->writepage != 0) {
-      start_request(request, handle_write_back, file->fh, offset, session.keep_request_bytes({data, size}));
+      start_unchecked_request(request, handle_write_back, file->fh, offset,
+                              session.keep_request_bytes({data, size}));
     } else {
       start_request(request, handle_write, *file, offset, session.keep_request_bytes({data, size}));
     }
@@ -511,12 +515,12 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
     start_request(request, handle_fsync, file->fh);
   };
   operations.flush = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* file) {
-    start_request(request, handle_flush, file->fh, file->lock_owner);
+    start_unchecked_request(request, handle_flush, file->fh, file->lock_owner);
   };
   operations.release = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file) {
     if (file->fh == kNoHandleId)
       get_context(request).refresher.handle_refresh_release(InodeId{node}, file->flags);
-    start_request(request, handle_release, file->fh);
+    start_unchecked_request(request, handle_release, file->fh);
   };
   operations.fallocate = [](fuse_req_t request, fuse_ino_t /*node*/, int mode, off_t offset, off_t length,
                             fuse_file_info* file) {

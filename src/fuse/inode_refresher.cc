@@ -18,7 +18,6 @@ constexpr uint64_t kMaxTimeOffsetNs = 999'999;
 // a write is delayed for longer than the minimum only if the refresh has proved to be slow.
 constexpr Duration kMinWriteDelay = 100ms;
 constexpr Duration kMaxWriteDelay = 2s;
-constexpr Duration kReattachTimeout = 50ms;
 constexpr Duration kRecentResizeTime = 10s;
 constexpr Duration kResizeTimeout = 10s;
 constexpr Duration kStatRefreshTimeout = 10s;
@@ -131,9 +130,9 @@ Task<> InodeRefresher::prepare_stat_reply(InodeId inode_id, uint64_t size) {
 }
 
 Task<> InodeRefresher::ensure_kernel_size(InodeId inode_id, uint64_t size, pid_t thread_id) {
-  // Another thread's write may not have returned yet. All threads of other PID namespaces have the id 0.
+  // Another thread's write may not have returned yet.
   if (const pid_t* writer_id = extending_thread_ids_.find(inode_id)) {
-    if (*writer_id != thread_id || thread_id == 0) mark_size_as_uncertain(inode_id);
+    if (*writer_id != thread_id) mark_size_as_uncertain(inode_id);
     extending_thread_ids_.erase(inode_id);
   }
   if (find_reported_size(inode_id) == size) co_return;
@@ -285,13 +284,6 @@ Task<Result<CachedAttributes>> InodeRefresher::read_kernel_attributes(InodeId in
   const absl::Cleanup finish_attempt = [&] { attempts_.erase(name); };
   co_return co_await threads.run(
       std::bind_front(access_path, make_path(name), Access::kLookUp, attempt->thread_id));
-}
-
-Task<> InodeRefresher::reattach_directory(InodeId directory_id) {
-  const Result<std::string> path = co_await client_.get_namespace().get_path(directory_id);
-  if (!path) co_return;
-  // The thread's last lookup may wait for the reply to the caller's, and continues after the timeout.
-  co_await with_timeout(kReattachTimeout, look_up_path(threads_, mount_point_ + *path));
 }
 
 InodeRefresher::ResizeScope::ResizeScope(InodeRefresher& refresher, InodeId inode_id)

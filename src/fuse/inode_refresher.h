@@ -83,10 +83,6 @@ class InodeRefresher {
   // A caller that a refresh may be waiting for must not pass the refresher's `threads`.
   Task<Result<CachedAttributes>> read_kernel_attributes(InodeId inode_id, ThreadPool& threads);
 
-  // Linux 6.1 and 6.12 detach a name when any user's lookup of it fails, after which getcwd(2) fails below
-  // it. Call this before denying the lookup of a directory. It looks up the directory again.
-  Task<> reattach_directory(InodeId directory_id);
-
   // During a resize, stat(2) returns the kernel's cached size instead of the reply's. Call this before
   // replying with `size`, unless the caller holds the inode's lock. It waits until the cached size is current
   // too.

@@ -10,6 +10,7 @@
 #include <latch>
 #include <thread>
 
+#include "fuse/host_requirements.h"
 #include "fuse/operations.h"
 #include "fuse/private_mount.h"
 #include "fuse/session.h"
@@ -20,12 +21,11 @@ namespace ridge {
 namespace {
 
 // Options for mount(8) or systemd, and those that name the default behaviour.
-constexpr auto kIgnoredOptions =
-    std::to_array<std::string_view>({"", "defaults", "auto", "noauto", "nofail", "_netdev", "user", "users",
-                                     "nouser", "owner", "group", "async", "atime", "relatime", "nodiratime"});
-constexpr auto kFuseOptions =
-    std::to_array<std::string_view>({"ro", "rw", "suid", "nosuid", "dev", "nodev", "exec", "noexec",
-                                     "noatime", "sync", "dirsync", "default_permissions"});
+constexpr auto kIgnoredOptions = std::to_array<std::string_view>(
+    {"", "defaults", "auto", "noauto", "nofail", "_netdev", "user", "users", "nouser", "owner", "group",
+     "async", "atime", "relatime", "nodiratime", "default_permissions"});
+constexpr auto kFuseOptions = std::to_array<std::string_view>(
+    {"ro", "rw", "suid", "nosuid", "dev", "nodev", "exec", "noexec", "noatime", "sync", "dirsync"});
 
 // How long the requests that were running at the unmount may take to finish.
 constexpr Duration kDrainTimeout = 5s;
@@ -92,8 +92,6 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, PageWatchd
                        .lock_records = LockRecords(options.mount_point)};
   co_await context.fence_finder.load_lost_locks(context.lock_records);
   if (options.uses_directory_aliases) context.directory_nodes.enable_aliases();
-  context.has_default_permissions = std::ranges::count(options.fuse_options, "default_permissions") > 0;
-  if (context.has_default_permissions) context.directory_nodes.make_all_nodes_movable();
   context.defers_creates = options.client.defers_creates;
   client.set_mapping_search(std::bind_front(search_mappings, std::ref(context)));
   const absl::Cleanup clear_mapping_search = [&client] { client.set_mapping_search(nullptr); };
@@ -137,8 +135,6 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
       options.uses_directory_aliases = true;
     } else if (std::ranges::count(kFuseOptions, name) > 0) {
       options.fuse_options.push_back(name);
-      // Only the kernel can check every way of opening a device.
-      if (name == "dev") options.fuse_options.emplace_back("default_permissions");
     } else if (std::ranges::count(kIgnoredOptions, name) == 0 && !name.starts_with("x-") &&
                !name.starts_with("comment=") && !name.starts_with("user=")) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -152,13 +148,24 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
         ErrorCode::kInvalidArgument,
         "allow_other needs a key of role mount; with this user key, every user would act as its owner"};
   }
-  // inotify_add_watch(2) sends no request, so only the kernel can refuse a watch on another user's directory.
-  if (allows_other_users)
-    options.fuse_options.insert(options.fuse_options.end(), {"allow_other", "default_permissions"});
+  if (allows_other_users) options.fuse_options.emplace_back("allow_other");
   return {};
 }
 
+Status check_mount_requirements(const MountOptions& options) {
+  const Identity& identity = options.client.connection.key.identity;
+  if (identity.role == Role::kUser && ::geteuid() != 0 && ::geteuid() != identity.user_id) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the key acts as uid {}, but the kernel checks permissions for uid {}, which could not use "
+        "the files that it creates; use a key for uid {}",
+        identity.user_id, ::geteuid(), ::geteuid());
+  }
+  return check_host_requirements();
+}
+
 Task<Status> run_mount(MountOptions options, PageWatchdog& watchdog, std::function<void()> report_ready) {
+  ignore_reload_signals();
   disable_wakeup_preemption();
   // A core dump, even with a size limit of 0, stops the event loop and waits for the threads that wait for
   // it.

@@ -9,7 +9,6 @@
 
 #include "client/client.h"
 #include "client/namespace/lookup_prefetcher.h"
-#include "fuse/anonymous_lookups.h"
 #include "fuse/bounded_cache.h"
 #include "fuse/directory_nodes.h"
 #include "fuse/directory_placer.h"
@@ -20,6 +19,7 @@
 #include "fuse/page_cache.h"
 #include "fuse/pending_creates.h"
 #include "fuse/query_service.h"
+#include "fuse/rename_races.h"
 #include "fuse/special_inode_table.h"
 #include "fuse/step_batcher.h"
 #include "fuse/stream_detector.h"
@@ -92,19 +92,9 @@ struct ThreadCredentials {
   TimePoint expiry_time;
 };
 
-// The last two different names that a thread has looked up.
-struct RecentLookups {
-  struct Lookup {
-    Link link;
-    std::optional<InodeId> inode_id;  // Absent if the lookup failed.
-  };
-
-  Lookup previous;
-  Lookup last;
-};
-
 struct PrivateMountState {
   bool is_closed = false;   // False also if it cannot be opened.
+  bool has_failed = false;  // It cannot be opened, so only the mount point leads to the file system.
   uint32_t open_count = 0;  // Of the running opens that PageCache does not count yet.
   Condition changed;
 };
@@ -132,7 +122,6 @@ struct MountContext {
   std::map<ShardId, WriteBatchers> write_batchers;
   PendingCreates pending_creates;
   bool defers_creates = false;
-  bool has_default_permissions = false;
   StreamDetector read_streams;
   HandleTable<FileHandle> files;
   absl::btree_set<std::pair<InodeId, uint64_t>> read_write_handle_ids;  // Those of `files` with O_RDWR.
@@ -161,9 +150,7 @@ struct MountContext {
   // The files for which announce_close() is in effect.
   absl::btree_multiset<InodeId> closing_inode_ids;
 
-  // Erased by an open and by a getattr, which with `default_permissions` precedes each path component.
-  BoundedCache<pid_t, RecentLookups> recent_lookups;
-  AnonymousLookups anonymous_lookups;
+  RenameRaceDetector rename_races{client.get_namespace()};
   // The target of a symbolic link never changes.
   BoundedCache<InodeId, std::string> symlink_targets;
   SpecialInodeTable special_inodes;

@@ -21,17 +21,13 @@ void reply_with_directory(Request& request, const Attributes& attributes, NodeId
   MountContext& context = request.get_context();
   fuse_entry_param entry = to_entry(attributes);
   entry.ino = node_id;
+  // Before Linux 6.9 the kernel makes file handles, and the next mount uses `node_id` for another directory.
+  entry.generation = static_cast<uint32_t>(absl::HashOf(attributes.inode_id));
   if (!request.reply(fuse_reply_entry, &entry)) context.directory_nodes.remove_references(node_id, 1);
 }
 
-Status reply_with_alias(Request& request, const Attributes& attributes) {
-  reply_with_directory(request, attributes,
-                       request.get_context().directory_nodes.add_file_alias(attributes.inode_id));
-  return {};
-}
-
-// Asks the kernel to move its node of a directory that another client moved, if a working directory depends
-// on that and the caller would recover from a failure. Returns false if it has not replied.
+// Asks the kernel to move its node of a directory that another client moved, for the working directories
+// below it, if the caller would recover from a failure. Returns false if it has not replied.
 Task<bool> reply_with_moved_directory(Request& request, const Attributes& attributes, std::string_view name) {
   DirectoryNodes& nodes = request.get_context().directory_nodes;
   const auto find_node = [&] { return nodes.find_movable_node(request.get_node_id(), attributes.inode_id); };
@@ -68,20 +64,6 @@ Task<Status> reply_with_entry(Request& request, const std::string& name, Result<
   co_return {};
 }
 
-bool is_special_file(FileType type) {
-  return type != FileType::kRegular && type != FileType::kDirectory && type != FileType::kSymlink;
-}
-
-// The kernel opens FIFOs, sockets and devices itself, so their lookup is the only request of an open.
-Task<Status> check_special_file_access(Request& request, InodeId inode_id) {
-  const Credentials credentials = request.get_credentials();
-  const AccessMask access = co_await get_special_file_access(request.get_thread_id());
-  if (access != 0) {
-    RIDGE_CO_TRY(co_await request.get_namespace().get_inode(credentials, inode_id, {.access = access}));
-  }
-  co_return {};
-}
-
 // An override can discard an inode and keep its name. The kernel removes only a name that it can look up, so
 // the lookup gets placeholder attributes. They expire at once, and each request on the inode still fails.
 Task<Result<InodeReply>> look_up_dangling_entry(const Request& request, const Link& link) {
@@ -108,12 +90,9 @@ Task<Status> handle_repeated_lookup(Request& request, Link link) {
     request.get_context().background_tasks.spawn(
         release_file_later(request.get_namespace(), reply->attributes.inode_id));
   }
-  if (reply && is_special_file(reply->attributes.type)) {
-    RIDGE_CO_TRY(co_await check_special_file_access(request, reply->attributes.inode_id));
-  }
   if (reply.has_error_code(ErrorCode::kStaleHandle)) reply = co_await look_up_dangling_entry(request, link);
-  RIDGE_CO_ASSIGN(const bool needs_alias, co_await check_concurrent_rename(request, link, reply));
-  if (needs_alias) co_return reply_with_alias(request, reply->attributes);
+  RIDGE_CO_TRY(
+      co_await request.get_context().rename_races.check_lookup(request.get_thread_id(), link, reply));
   co_return co_await reply_with_entry(request, link.name, std::move(reply));
 }
 
@@ -144,7 +123,6 @@ bool is_reading_files(const Request& request) {
 
 Task<Status> handle_lookup(Request& request, Link link) {
   const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
-  const auto lookup_tracking = request.get_context().anonymous_lookups.track_request(request.get_thread_id());
   request.mark_as_repeatable();
   const MountContext& context = request.get_context();
   if (link.directory_id == InodeRefresher::kDirectoryId)
@@ -160,19 +138,11 @@ Task<Status> handle_lookup(Request& request, Link link) {
   const Credentials credentials = request.get_credentials();
   Result<InodeReply> reply =
       co_await request.get_context().prefetcher.lookup_entry({credentials, is_reading_files(request)}, link);
-  if (reply.has_error_code(ErrorCode::kPermissionDenied) && credentials.user_id != ::geteuid()) {
-    if (const auto directory_id =
-            context.directory_nodes.find_working_directory({request.get_node_id(), link.name}))
-      co_await context.refresher.reattach_directory(*directory_id);
-  }
   // The kernel checks permissions with the attributes of any reply, so they must be current.
   if (reply && reply->is_remote)
     reply = co_await request.get_namespace().get_inode(credentials, reply->attributes.inode_id);
-  RIDGE_CO_ASSIGN(const bool needs_alias, co_await check_concurrent_rename(request, link, reply));
-  if (needs_alias) co_return reply_with_alias(request, reply->attributes);
-  if (reply && is_special_file(reply->attributes.type)) {
-    RIDGE_CO_TRY(co_await check_special_file_access(request, reply->attributes.inode_id));
-  }
+  RIDGE_CO_TRY(
+      co_await request.get_context().rename_races.check_lookup(request.get_thread_id(), link, reply));
   if (reply && reply->attributes.type == FileType::kDirectory &&
       co_await reply_with_moved_directory(request, reply->attributes, link.name)) {
     co_return {};
@@ -247,7 +217,6 @@ Task<Status> handle_link(Request& request, InodeId inode_id, Link link) {
 
 Task<Status> handle_unlink(Request& request, Link link) {
   const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
-  request.get_context().anonymous_lookups.record_exclusive_request(request.get_node_id());
   co_return co_await request.get_namespace().unlink(request.get_credentials(), link.directory_id,
                                                     std::move(link.name));
 }
@@ -262,14 +231,12 @@ Task<Status> handle_rmdir(Request& request, Link link) {
 Task<Status> handle_rename(Request& request, Link source, Link destination, NodeId new_parent_id,
                            unsigned flags) {
   const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
-  request.get_context().recent_lookups.erase(request.get_thread_id());
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x} are not supported", flags);
   }
   RIDGE_CO_TRY(
       co_await request.get_namespace().rename(request.get_credentials(), source, destination,
                                               flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace));
-  request.get_context().anonymous_lookups.record_exclusive_request(request.get_node_id());
   if (request.reply(fuse_reply_err, 0)) {
     request.get_context().directory_nodes.record_rename({request.get_node_id(), source.name},
                                                         {new_parent_id, destination.name});

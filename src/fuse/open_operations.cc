@@ -1,6 +1,7 @@
 #include <sys/syscall.h>
 
 #include "fuse/operations.h"
+#include "fuse/private_mount.h"
 #include "fuse/system_call.h"
 
 namespace ridge {
@@ -34,12 +35,8 @@ void register_file(const Request& request, OpenFile file, const ContentLease& le
 
 Task<Result<ContentLease>> lease_contents(Request& request, const OpenFile& file, const fuse_file_info& info,
                                           uint64_t recall_count_before_open) {
-  // A recall needs the private mount, which hold_private_mount() opens again after a lazy unmount.
-  PrivateMountState& private_mount = request.get_context().private_mount;
-  ++private_mount.open_count;
-  const absl::Cleanup decrement_count = [&] { --private_mount.open_count; };
-  private_mount.changed.notify_all();
-  while (private_mount.is_closed) co_await private_mount.changed.wait();
+  const auto tracking = track_open(request.get_context());
+  RIDGE_CO_TRY(co_await wait_for_mount_path(request));
   ContentLease lease{file.get_inode_id()};
   RIDGE_CO_ASSIGN(lease.has_changed, co_await request.get_context().page_cache.add_file(
                                          file, recall_count_before_open, request.get_thread_id(),
@@ -75,7 +72,7 @@ WriteBatchers& get_create_batchers(const Request& request, const Link& link) {
   MountContext& context = request.get_context();
   WriteBatchers& batchers = context.write_batchers[get_shard_id(link.directory_id)];
   const auto [thread_id, reply_time] = std::exchange(context.last_not_found_reply, {});
-  if (thread_id == 0 || thread_id != request.get_thread_id()) return batchers;
+  if (thread_id != request.get_thread_id()) return batchers;
   for (StepBatcher* batcher : {&batchers.creates, &batchers.saves})
     batcher->record_round_trip(get_time() - reply_time);
   return batchers;
@@ -120,7 +117,6 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
           InodeId{request.get_node_id()}, identify_caller(request), info.flags)) {
     co_return co_await open_created_file(request, *create, info);
   }
-  RIDGE_CO_TRY(co_await refuse_file_alias(request, inode_id));
   request.mark_as_repeatable();
   // If the previous close ends a lock fence, this handle must not extend it.
   co_await wait_for_lock_releases(request.get_context(), inode_id);
@@ -169,6 +165,7 @@ std::optional<OpenFile> defer_create(const Request& request, const Link& link, i
 }
 
 Task<Status> handle_create(Request& request, Link link, mode_t mode, fuse_file_info info) {
+  RIDGE_CO_TRY(co_await wait_for_mount_path(request));
   MountContext& context = request.get_context();
   WriteBatchers& batchers = get_create_batchers(request, link);
   if (std::optional<OpenFile> file = defer_create(request, link, info.flags, mode)) {
@@ -225,14 +222,14 @@ Task<Result<OpenFile>> return_file(OpenFile file) { co_return file; }
 }  // namespace
 
 Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::optional<int> flags) {
+  RIDGE_CO_TRY(co_await wait_for_mount_path(request));
   MountContext& context = request.get_context();
   WriteBatchers& batchers = get_create_batchers(request, link);
   const pid_t thread_id = request.get_thread_id();
   const uint64_t recall_count = context.page_cache.get_recall_count();
   // The kernel repeats a call only once, however long that takes.
   const bool may_be_retry = context.stale_error_times.find(thread_id) != nullptr;
-  // All threads of other PID namespaces have the id 0.
-  if (thread_id != 0) context.stale_error_times.erase(thread_id);
+  context.stale_error_times.erase(thread_id);
   std::optional<OpenFile> deferred_file = flags ? defer_create(request, link, *flags, mode) : std::nullopt;
   if (const auto inode_id = flags && !may_be_retry && !deferred_file
                                 ? request.get_namespace().take_reserved_id(link)
@@ -275,14 +272,7 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
 Task<Result<std::optional<Attributes>>> truncate_opened_file(Request& request, InodeId inode_id) {
   MountContext& context = request.get_context();
   const pid_t thread_id = request.get_thread_id();
-  const SystemCall call = co_await read_system_call(thread_id);
-  if (call.number == SYS_truncate) co_return std::nullopt;
-  // For any other call, the handle may be that of an earlier open with other permissions.
-  const bool is_writable_open = call.number == SYS_openat && (call.arguments[2] & O_ACCMODE) != O_RDONLY;
-  if (!is_writable_open && !context.has_default_permissions) {
-    RIDGE_CO_TRY(co_await request.get_namespace().get_inode(request.get_credentials(), inode_id,
-                                                            {.access = kWriteAccess}));
-  }
+  if ((co_await read_system_call(thread_id)).number == SYS_truncate) co_return std::nullopt;
   const auto entry = context.unused_handle_ids.lower_bound({inode_id, thread_id, UINT64_MAX});
   if (entry == context.unused_handle_ids.lower_bound({inode_id, thread_id, kNoHandleId}))
     co_return std::nullopt;

@@ -14,14 +14,6 @@ void add_open_operations(fuse_lowlevel_ops& operations);
 void add_file_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);
 
-// Call it with the result of each lookup, and give that lookup its error. True if the reply must name a new
-// alias of the file, so that the kernel cannot take it for the source of a rename.
-Task<Result<bool>> check_concurrent_rename(const Request& request, const Link& link,
-                                           const Result<InodeReply>& reply);
-// An alias has its own size and pages, so an open or setattr gets ESTALE. Its retry finds the file's real
-// node.
-Task<Status> refuse_file_alias(const Request& request, InodeId inode_id);
-
 enum class ForcedReplyKind : uint8_t { kAttributeChange, kTruncation, kLink };
 // Replies with `attributes` of a regular file, which were read during `scope`, or with newer ones.
 // `requested_size` is that of a truncation.

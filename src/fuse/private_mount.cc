@@ -26,7 +26,6 @@ constexpr Duration kUnmountPollInterval = 50ms;
 // process that shares the descriptor table makes the call.
 Result<UniqueDescriptor> clone_mount(const std::string& mount_point) {
   UniqueDescriptor root(::open("/", O_PATH | O_CLOEXEC));
-  if (::access("/proc/self/fd", X_OK) != 0) return make_system_error(errno, "/proc/self/fd");
   const uint64_t flags = CLONE_FILES | (::geteuid() == 0 ? 0 : CLONE_NEWUSER | CLONE_NEWNS);
   const auto child_id = static_cast<pid_t>(::syscall(SYS_clone, flags, nullptr, nullptr, nullptr, nullptr));
   if (child_id < 0) return make_system_error(errno, "clone");
@@ -99,20 +98,40 @@ Task<> hold_while_used(MountContext& context, UniqueDescriptor root, std::string
 
 Task<> hold_private_mount(MountContext& context, std::string mount_point) {
   Result<UniqueDescriptor> root = clone_mount(mount_point);
+  PrivateMountState& state = context.private_mount;
   if (!root) {
+    state.has_failed = true;
     spdlog::info("the mount point {} must not be moved or covered: {}", mount_point, root.error().message);
     co_return;
   }
-  PrivateMountState& state = context.private_mount;
   while (root) {
     co_await hold_while_used(context, std::move(*root), mount_point);
     while (state.open_count == 0) co_await state.changed.wait();
     root = co_await context.notification_threads.run(
         std::bind_front(mount_connection, context.session.get_descriptor()));
     state.is_closed = false;
+    state.has_failed = !root;
     state.changed.notify_all();
   }
   spdlog::info("cannot mount the detached file system of {} again: {}", mount_point, root.error().message);
+}
+
+Task<Status> wait_for_mount_path(Request& request) {
+  PrivateMountState& state = request.get_context().private_mount;
+  const auto tracking = track_open(request.get_context());
+  state.changed.notify_all();
+  while (state.is_closed) co_await state.changed.wait();
+  co_return check_mount_path(request);
+}
+
+Status check_mount_path(const Request& request) {
+  const MountContext& context = request.get_context();
+  if (!context.private_mount.has_failed || context.session.is_at_mount_point()) return {};
+  return request.log_refusal(
+      fmt::format("the mount was detached from {}, moved or covered, and lacks the privilege to reach "
+                  "itself, so it cannot "
+                  "keep the kernel's file sizes current; mount it again",
+                  context.session.get_mount_point()));
 }
 
 }  // namespace ridge

@@ -32,12 +32,10 @@ struct PendingSignals {
   bool is_terminating = false;  // Also during the exit, when the added SIGKILL is no longer pending.
   bool has_sigint = false;
   bool has_handler = false;
-  bool is_unknown = false;  // The mount cannot see the thread, so its signal may be fatal.
 };
 
 PendingSignals read_pending_signals(pid_t thread_id) {
   std::ifstream status(fmt::format("/proc/{}/status", thread_id));
-  if (!status) return {.is_unknown = true};
   uint64_t pending_mask = 0;
   uint64_t caught_mask = 0;
   for (std::string line; std::getline(status, line);) {
@@ -114,10 +112,8 @@ void Request::resolve_node_move() {
 Credentials Request::get_credentials() const {
   Credentials credentials = get_user_credentials();
   // A thread gains and drops capabilities without a change of its ids, so they are not cached.
-  if (caller_.uid != 0 && request_ != nullptr && context_.has_default_permissions) {
+  if (caller_.uid != 0 && request_ != nullptr)
     credentials.linux_capabilities = read_linux_capabilities(caller_.pid);
-    credentials.has_prechecked_groups = caller_.pid == 0;
-  }
   if (kind_ == Kind::kChange)
     credentials.lock_fences = context_.fence_finder.list_fences(caller_.pid, /*is_change=*/true);
   return credentials;
@@ -190,12 +186,21 @@ void Request::finish(const Status& status) {
   const int error_number = status ? 0 : get_error_number(status.error().code);
   if (error_number == ENOENT) context_.last_not_found_reply = {caller_.pid, get_time()};
   if (error_number == ESTALE) context_.stale_error_times.insert(caller_.pid, get_time());
-  // The application gets only the number, so the log has to name the cause.
-  if ((error_number == EIO || error_number == ENOSPC) && get_time() >= context_.next_log_time) {
-    context_.next_log_time = get_time() + kLogInterval;
-    spdlog::warn("a request of thread {} failed: {}", caller_.pid, status.error().message);
-  }
+  if (error_number == EIO || error_number == ENOSPC) log_failure(status.error());
   reply_with_error(error_number);
+}
+
+Error Request::log_refusal(std::string cause) const {
+  Error error{ErrorCode::kPermissionDenied, std::move(cause)};
+  log_failure(error);
+  return error;
+}
+
+// The application gets only the number, so the log has to name the cause.
+void Request::log_failure(const Error& error) const {
+  if (get_time() < context_.next_log_time) return;
+  context_.next_log_time = get_time() + kLogInterval;
+  spdlog::warn("a request of thread {} failed: {}", caller_.pid, error.message);
 }
 
 Task<Status> Request::run_until_interrupted(Task<Status> task) {
@@ -245,8 +250,6 @@ Task<> Request::abandon_after_interrupt() {
     if (is_abandoned_ || signals.is_fatal) return true;
     if (signals.is_terminating && elapsed_time >= kExitGraceTime) return true;
     if (kind_ == Kind::kLockWait) return elapsed_time >= kLockRequestGraceTime;
-    if (signals.is_unknown && (kind_ == Kind::kRepeatable || kind_ == Kind::kPageFault))
-      return elapsed_time >= kInterruptGraceTime;
     return kind_ == Kind::kRepeatable &&
            (signals.has_sigint || (signals.has_handler && elapsed_time >= kInterruptGraceTime));
   };
@@ -264,6 +267,15 @@ Task<> Request::abandon_after_interrupt() {
     context_.unlock_finished.notify_all();
   }
   reply_with_error(EINTR);
+}
+
+void refuse_foreign_caller(fuse_req_t native_request) {
+  Request request(native_request);
+  request.mark_as_direct_read();  // It may be one.
+  request.finish(request.log_refusal(fmt::format(
+      "its caller, with uid {}, is outside the mount's PID namespace; run the mount in the host's "
+      "PID namespace (docker run --pid=host, or hostPID in Kubernetes)",
+      fuse_req_ctx(native_request)->uid)));
 }
 
 }  // namespace ridge

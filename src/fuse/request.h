@@ -59,6 +59,8 @@ class Request {
   void count_written_bytes(uint64_t byte_count) { written_bytes_ += byte_count; }
   // Replies with the errno value of `status`, unless a reply was sent.
   void finish(const Status& status);
+  // Returns the error for a request that the mount does not serve. The caller gets only EACCES.
+  Error log_refusal(std::string cause) const;
 
   // Lets a signal that the caller handles end the wait too, with EINTR. Not for requests that change
   // something: programs repeat a call after EINTR, or take it for success if the call is close(2).
@@ -83,6 +85,7 @@ class Request {
 
   Task<Status> run_until_set(Task<Status> task, const bool& should_cancel);
   Credentials get_user_credentials() const;
+  void log_failure(const Error& error) const;
   void reply_with_error(int error_number);
   void mark_as_abandoned();
   void finish_abandoned_change();
@@ -128,11 +131,25 @@ Task<> run_request(fuse_req_t native_request, Task<Status> (*handler)(Request&, 
   request.finish(co_await handler(request, std::move(arguments)...));
 }
 
-// Starts `handler`. The arguments become its parameters, which must not point into the kernel's request.
+// Starts `handler`, whatever its caller. It is for the requests that end what an accepted one has begun, of
+// which some have no caller. The arguments become its parameters, which must not point into the kernel's
+// request.
+template <typename... Parameters>
+void start_unchecked_request(fuse_req_t request, Task<Status> (*handler)(Request&, Parameters...),
+                             std::type_identity_t<Parameters>... arguments) {
+  get_context(request).requests.spawn(run_request(request, handler, std::move(arguments)...));
+}
+
+void refuse_foreign_caller(fuse_req_t native_request);
+
+// The same for all other requests. It refuses a caller outside the mount's PID namespace. All of those have
+// the thread id 0, so the mount could tell neither their calls apart, nor their groups, signals and write
+// flags.
 template <typename... Parameters>
 void start_request(fuse_req_t request, Task<Status> (*handler)(Request&, Parameters...),
                    std::type_identity_t<Parameters>... arguments) {
-  get_context(request).requests.spawn(run_request(request, handler, std::move(arguments)...));
+  if (fuse_req_ctx(request)->pid == 0) return refuse_foreign_caller(request);
+  start_unchecked_request(request, handler, std::move(arguments)...);
 }
 
 }  // namespace ridge

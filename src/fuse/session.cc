@@ -11,6 +11,7 @@
 #include <array>
 #include <cstring>
 
+#include "fuse/host_requirements.h"
 #include "fuse/isolated_thread.h"
 #include "fuse/mount_context.h"
 #include "fuse/system_call.h"
@@ -21,16 +22,6 @@ namespace {
 
 constexpr unsigned kMaxBackgroundRequestCount = 1024;
 constexpr int kMaxRequestsPerIteration = 64;
-// FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6.
-constexpr uint64_t kDirectIoAllowMmap = uint64_t{1} << 36;
-
-// Without FUSE_ASYNC_READ a thread waits for its page cache reads, so the mount can identify its system call.
-// Without FUSE_ASYNC_DIO, io_uring would continue a short transfer at its start offset, and so repeat bytes.
-// With FUSE_ATOMIC_O_TRUNC the kernel would zero its size at a time that the mount cannot observe.
-// With FUSE_AUTO_INVAL_DATA a stat(2) after this mount's own write would detach pinned pages.
-constexpr uint64_t kRequestedFlags = FUSE_ASYNC_DIO | FUSE_POSIX_LOCKS | FUSE_BIG_WRITES | FUSE_FLOCK_LOCKS |
-                                     FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_MAX_PAGES |
-                                     FUSE_INIT_EXT | kDirectIoAllowMmap;
 
 void log_libfuse_message(fuse_log_level /*level*/, const char* format, va_list arguments) {
   std::array<char, 1024> text{};
@@ -39,13 +30,14 @@ void log_libfuse_message(fuse_log_level /*level*/, const char* format, va_list a
 }
 
 // `request` is the FUSE_INIT request.
-uint64_t parse_offered_flags(std::string_view request) {
+Result<uint64_t> choose_init_flags(std::string_view request) {
   struct {
     fuse_in_header header;
     fuse_init_in arguments;
   } init{};
   std::memcpy(&init, request.data(), std::min(request.size(), sizeof(init)));
-  return uint64_t{init.arguments.flags2} << 32 | init.arguments.flags;
+  return negotiate_fuse_flags(init.arguments.minor,
+                              uint64_t{init.arguments.flags2} << 32 | init.arguments.flags);
 }
 
 // The kernel raises its size to the end of a stored range before it copies the bytes. That copy fails here,
@@ -77,11 +69,10 @@ struct FuseSession::Callbacks {
     FuseSession& self = static_cast<MountContext*>(context)->session;
     if (self.is_initializing_ && count == 2 && vectors[1].iov_len >= sizeof(fuse_init_out)) {
       auto& reply = *static_cast<fuse_init_out*>(vectors[1].iov_base);
-      const uint64_t flags = self.offered_flags_ & kRequestedFlags;
-      reply.flags = static_cast<uint32_t>(flags);
-      reply.flags2 = flags >> 32;
-      spdlog::debug("FUSE_INIT: offered={:#x} flags={:#x} flags2={:#x} max_write={:#x} max_pages={:#x}",
-                    self.offered_flags_, reply.flags, reply.flags2, reply.max_write, reply.max_pages);
+      reply.flags = static_cast<uint32_t>(self.init_flags_);
+      reply.flags2 = self.init_flags_ >> 32;
+      spdlog::debug("FUSE_INIT: flags={:#x} flags2={:#x} max_write={:#x} max_pages={:#x}", reply.flags,
+                    reply.flags2, reply.max_write, reply.max_pages);
     }
     if (std::this_thread::get_id() == self.loop_thread_id_ && self.spinner_ &&
         self.spinner_->offer_reply({vectors, vectors + count}))
@@ -96,7 +87,7 @@ struct FuseSession::Callbacks {
 
 FuseSession::~FuseSession() {
   // libfuse unmounts by path, which may lead to another file system by now.
-  if (is_mounted_ && read_device_id(mount_point_) != device_id_) {
+  if (is_mounted_ && !is_at_mount_point()) {
     // It unmounts nothing if its descriptor has no connection.
     const UniqueDescriptor device(::open("/dev/fuse", O_RDWR | O_CLOEXEC));
     ::dup3(device.get(), fuse_session_fd(session_), O_CLOEXEC);
@@ -106,8 +97,11 @@ FuseSession::~FuseSession() {
 }
 
 Status FuseSession::mount(const MountOptions& options, fuse_lowlevel_ops operations, MountContext& context) {
-  std::string option_list = fmt::format(
-      "-osubtype=ridge,fsname={}", absl::StrReplaceAll(options.source_name, {{"\\", "\\\\"}, {",", "\\,"}}));
+  // The kernel opens FIFOs and devices and adds inotify watches without a request, so only it can check
+  // those. RenameRaceDetector needs the getattr requests of its checks.
+  std::string option_list =
+      fmt::format("-odefault_permissions,subtype=ridge,fsname={}",
+                  absl::StrReplaceAll(options.source_name, {{"\\", "\\\\"}, {",", "\\,"}}));
   for (const std::string& option : options.fuse_options) option_list += "," + option;
   std::string program_name = "ridge";
   std::array<char*, 3> words = {program_name.data(), option_list.data(), nullptr};
@@ -133,6 +127,8 @@ Status FuseSession::mount(const MountOptions& options, fuse_lowlevel_ops operati
   if (status != 0) return make_system_error(-status, "fuse_session_custom_io");
   return {};
 }
+
+bool FuseSession::is_at_mount_point() const { return read_device_id(mount_point_) == device_id_; }
 
 Task<Status> FuseSession::serve(std::function<void()> report_ready) {
   RIDGE_CO_ASSIGN(DescriptorWatcher watcher, DescriptorWatcher::create(fuse_session_fd(session_)));
@@ -183,7 +179,14 @@ Buffer FuseSession::dispatch_request(const Buffer& buffer, size_t length) {
   if (spinner_) spinner_->record_request(header);
   write_streams_.record_transfer(static_cast<pid_t>(header.pid), length);
   request_node_id_ = header.nodeid;
-  if (is_initializing_) offered_flags_ = parse_offered_flags({buffer.data(), length});
+  if (is_initializing_) {
+    const Result<uint64_t> flags = choose_init_flags({buffer.data(), length});
+    if (!flags) {
+      exit_status_ = flags.error();
+      return buffer;
+    }
+    init_flags_ = *flags;
+  }
   request_buffer_ = buffer;
   const fuse_buf request{.size = length, .mem = buffer.data()};
   fuse_session_process_buf(session_, &request);

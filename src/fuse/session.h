@@ -31,6 +31,9 @@ class FuseSession {
   // request.
   Task<Status> serve(std::function<void()> report_ready);
 
+  // False if the mount was detached, moved or covered.
+  bool is_at_mount_point() const;
+  const std::string& get_mount_point() const { return mount_point_; }
   int get_descriptor() const { return fuse_session_fd(session_); }
   // Returns the node of the request that is being dispatched.
   fuse_ino_t get_request_node_id() const { return request_node_id_; }
@@ -72,7 +75,7 @@ class FuseSession {
   const std::thread::id loop_thread_id_ = std::this_thread::get_id();
   std::optional<RequestSpinner> spinner_;
   bool is_initializing_ = true;
-  uint64_t offered_flags_ = 0;
+  uint64_t init_flags_ = 0;
   fuse_ino_t request_node_id_ = 0;
 };
 

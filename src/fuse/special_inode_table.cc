@@ -25,20 +25,12 @@ bool SpecialInodeTable::has_recent_lookup(InodeId inode_id) const {
   return entry != entries_.end() && get_time() - entry->second.lookup_time < kRecentLookupTime;
 }
 
-Result<Attributes> SpecialInodeTable::change_unlinked_inode(const Credentials& caller, InodeId inode_id,
-                                                            const AttributeChange& change) {
+Result<Attributes> SpecialInodeTable::change_unlinked_inode(InodeId inode_id, const AttributeChange& change) {
   std::optional<Attributes> attributes = find_attributes(inode_id);
   if (!attributes) return make_error(ErrorCode::kStaleHandle, "inode {} does not exist", inode_id);
-  const uint32_t user_id = change.user_id.value_or(attributes->user_id);
-  const uint32_t group_id = change.group_id.value_or(attributes->group_id);
-  const bool is_change_of_owner = caller.user_id == attributes->user_id && caller.user_id == user_id &&
-                                  (group_id == attributes->group_id || caller.is_group_member(group_id));
-  if (!caller.is_prechecked && caller.user_id != 0 && !is_change_of_owner)
-    return make_error(ErrorCode::kNotPermitted, "uid {} may not make this change of inode {}", caller.user_id,
-                      inode_id);
   const WallTime now = get_runtime().get_wall_time();
-  attributes->user_id = user_id;
-  attributes->group_id = group_id;
+  attributes->user_id = change.user_id.value_or(attributes->user_id);
+  attributes->group_id = change.group_id.value_or(attributes->group_id);
   attributes->mode = change.mode.value_or(attributes->mode);
   if (change.access_time) attributes->access_time = change.access_time->time.value_or(now);
   if (change.modification_time) attributes->modification_time = change.modification_time->time.value_or(now);

@@ -31,9 +31,9 @@ class SpecialInodeTable {
   std::optional<Attributes> find_attributes(InodeId inode_id) const;
   // True if a request on the inode may belong to the same call as its last lookup.
   bool has_recent_lookup(InodeId inode_id) const;
-  // For an inode that its shard has deleted. Returns kStaleHandle if the table does not have it.
-  Result<Attributes> change_unlinked_inode(const Credentials& caller, InodeId inode_id,
-                                           const AttributeChange& change);
+  // For an inode that its shard has deleted. The kernel has checked the permission. Returns kStaleHandle if
+  // the table does not have it.
+  Result<Attributes> change_unlinked_inode(InodeId inode_id, const AttributeChange& change);
 
  private:
   struct Entry {

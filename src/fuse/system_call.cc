@@ -87,13 +87,6 @@ std::optional<uint64_t> find_cpu_time_if_runnable(pid_t thread_id) {
   return has_thread_state(thread_id, 'R') ? find_cpu_time(thread_id) : std::nullopt;
 }
 
-AccessMask get_open_access(uint64_t flags) {
-  // A descriptor with O_PATH can be opened again through /proc, in any mode and without a lookup.
-  if ((flags & O_PATH) != 0) return kReadAccess | kWriteAccess;
-  if ((flags & O_ACCMODE) == O_RDONLY) return kReadAccess;
-  return (flags & O_ACCMODE) == O_WRONLY ? kWriteAccess : kReadAccess | kWriteAccess;
-}
-
 // The last field of proc_pid_stat(5) is set before an exiting thread closes its descriptors.
 bool has_exit_signal(pid_t thread_id, int signal_number) {
   std::ifstream file(fmt::format("/proc/{0}/task/{0}/stat", thread_id));
@@ -290,28 +283,6 @@ Task<bool> may_have_writable_descriptor(pid_t thread_id, InodeId inode_id, Threa
     return false;
   };
   co_return (co_await with_timeout(kDescriptorSearchTimeout, threads.run(search_processes))).value_or(true);
-}
-
-Task<AccessMask> get_special_file_access(pid_t thread_id) {
-  const SystemCall call = co_await read_system_call(thread_id);
-  switch (call.number) {
-    case SYS_openat:
-      co_return get_open_access(call.arguments[2]);
-#ifdef SYS_open
-    case SYS_open:
-      co_return get_open_access(call.arguments[1]);
-    case SYS_creat:
-#endif
-    case SYS_connect:
-    case SYS_sendto:
-    case SYS_sendmsg:
-    case SYS_sendmmsg:
-      co_return kWriteAccess;
-    case SYS_openat2:  // Its flags are in the caller's memory.
-      co_return kReadAccess | kWriteAccess;
-    default:
-      co_return 0;
-  }
 }
 
 Task<bool> is_lookup_retried(pid_t thread_id) {

@@ -81,10 +81,6 @@ Task<CloseCall> inspect_close_call(pid_t thread_id, ThreadPool& threads);
 // one of them.
 Task<bool> may_have_writable_descriptor(pid_t thread_id, InodeId inode_id, ThreadPool& threads);
 
-// Returns the permissions that the thread's system call needs on the FIFO, socket or device that it is
-// looking up. Zero for a call that does not open it, and if the mount may not inspect the thread.
-Task<AccessMask> get_special_file_access(pid_t thread_id);
-
 // True if the thread's system call repeats its path lookup once after ESTALE. False if it is not known to.
 Task<bool> is_lookup_retried(pid_t thread_id);
 

@@ -33,6 +33,7 @@ class ThreadGroup {
 
   // Returns kInterrupted after a signal, and succeeds once every task has.
   Status run(uint32_t thread_count, const ThreadBody& body, const BackgroundTaskFactory& create_task = {}) {
+    ignore_reload_signals();
     running_task_count_ = thread_count;
     main_stop_.emplace();
     std::deque<Worker> workers(thread_count - 1);

@@ -190,6 +190,10 @@ Task<> RealRuntime::run_bulk_work(size_t byte_count, absl::FunctionRef<void()> f
                                         : implementation_->bulk_work_pool->run(function);
 }
 
+void ignore_reload_signals() {
+  for (const int signal_number : {SIGHUP, SIGUSR1, SIGUSR2}) std::signal(signal_number, SIG_IGN);
+}
+
 RealRuntime& get_real_runtime() {
   auto* runtime = dynamic_cast<RealRuntime*>(&get_runtime());
   RIDGE_ASSERT(runtime != nullptr, "the active runtime is not a RealRuntime");

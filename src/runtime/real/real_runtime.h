@@ -80,4 +80,8 @@ Task<std::invoke_result_t<Function&>> run_blocking(Function function) {
   return get_real_runtime().get_thread_pool().run(std::move(function));
 }
 
+// For a process that serves others. Ignores SIGHUP, SIGUSR1 and SIGUSR2, which a closed terminal and log
+// rotation send. An orderly stop would not do: systemd restarts no unit after a clean exit.
+void ignore_reload_signals();
+
 }  // namespace ridge

@@ -72,22 +72,15 @@ def kill_mount(process: subprocess.Popen[bytes]) -> None:
 
 
 @contextlib.contextmanager
-def mount_in_pid_namespace(cluster: Cluster, mount_point: Path, *options: Argument) -> Iterator[int]:
-    """Yields the process id of a mount to which all callers have thread id 0."""
+def mount_without_caller_access(cluster: Cluster, mount_point: Path, *options: Argument) -> Iterator[Path]:
+    """Like a user's mount under Yama, it may not read the system calls and memory of root's processes."""
     mount_point.mkdir()
-    command = ["unshare", "--pid", "--fork", "--kill-child",
-               *make_command("mount", "--foreground", *options, mount_point)]
-    with subprocess.Popen(command, env=cluster.environment) as process:
-        try:
-            wait_until(lambda: is_mounted(mount_point) or process.poll() is not None, "it is mounted")
-            if process.poll() is not None and subprocess.run(command[:3] + ["true"]).returncode != 0:
-                pytest.skip("this process may not create a PID namespace")
-            with open(f"/proc/{process.pid}/task/{process.pid}/children") as children:
-                mount_pid = int(children.read())
-            yield mount_pid
-        finally:
-            subprocess.run(["fusermount3", "-u", "-z", mount_point], capture_output=True)
-            process.kill()
+    run_program("setpriv", "--bounding-set=-sys_ptrace",
+                *make_command("mount", "-o", "noallow_other", *options, mount_point), env=cluster.environment)
+    try:
+        yield mount_point
+    finally:
+        run_program("fusermount3", "-u", "-z", mount_point)
 
 
 @contextlib.contextmanager

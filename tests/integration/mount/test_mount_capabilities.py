@@ -6,12 +6,12 @@ from pathlib import Path
 
 import pytest
 from harness import COMMAND_TIMEOUT_S
-from known_issues import check_outcome, mark_known_issue
-from mount_support import Directories, mount_in_pid_namespace, requires_root
+from mount_support import Directories, requires_root
 
 pytestmark = requires_root
 
 USER_ID, GROUP_ID, FIRST_CONTAINER_ID = 1001, 500, 100_000
+CONTAINER_PREFIX = "unshare --pid --fork"
 USER_PREFIX = f"setpriv --reuid={USER_ID} --regid={USER_ID}"
 BACKUP_PREFIX = f"{USER_PREFIX} --clear-groups --inh-caps=+dac_read_search --ambient-caps=+dac_read_search"
 
@@ -65,32 +65,26 @@ def test_change_by_root_without_capabilities_clears_set_id_bits(directories: Dir
     assert path.stat().st_mode & 0o7777 == 0o777
 
 
-def test_chmod_outside_the_pid_namespace_keeps_set_group_id(shared_cluster, directories, tmp_path) -> None:
+def test_chmod_in_a_container_keeps_set_group_id(directories: Directories) -> None:
     path = create_inode(directories[0] / "own", 0o2775, USER_ID, GROUP_ID, is_directory=True)
-    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"):
-        for groups, expected_mode in ((f"--groups={GROUP_ID}", 0o2770), ("--clear-groups", 0o770)):
-            directory = tmp_path / "mount" / directories[0].name
-            assert is_permitted(f"{USER_PREFIX} {groups}", "chmod o-rwx own", directory)
-            assert path.stat().st_mode & 0o7777 == expected_mode
+    for groups, expected_mode in ((f"--groups={GROUP_ID}", 0o2770), ("--clear-groups", 0o770)):
+        assert is_permitted(f"{CONTAINER_PREFIX} {USER_PREFIX} {groups}", "chmod o-rwx own", directories[1])
+        assert path.stat().st_mode & 0o7777 == expected_mode
 
 
-@mark_known_issue("the mount cannot read the groups of a caller outside its PID namespace")
-def test_groups_count_outside_the_pid_namespace(shared_cluster, directories: Directories, tmp_path) -> None:
+def test_groups_count_in_a_container(directories: Directories) -> None:
     path = create_inode(directories[0] / "shared", 0o2770, 1, GROUP_ID, is_directory=True)
     create_inode(path / "file", 0o640, 1, GROUP_ID)
     own_path = create_inode(directories[0] / "own", 0o644, USER_ID, USER_ID)
-    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"):
-        directory = tmp_path / "mount" / directories[0].name
-        for script in ("cat shared/file", "echo > shared/new", f"chgrp {GROUP_ID} own",
-                       "umask 2; mkdir shared/child; chmod o-rwx shared/child"):
-            assert not is_permitted(f"{USER_PREFIX} --clear-groups", script, directory)
-            check_outcome(is_permitted(f"{USER_PREFIX} --groups={GROUP_ID}", script, directory), True)
+    prefix = f"{CONTAINER_PREFIX} {USER_PREFIX}"
+    for script in ("cat shared/file", "echo > shared/new", f"chgrp {GROUP_ID} own",
+                   "umask 2; mkdir shared/child; chmod o-rwx shared/child"):
+        assert not is_permitted(f"{prefix} --clear-groups", script, directories[1])
+        assert is_permitted(f"{prefix} --groups={GROUP_ID}", script, directories[1])
     assert own_path.stat().st_gid == GROUP_ID
     assert (path / "child").stat().st_mode & 0o7777 == 0o2770
 
 
-@mark_known_issue("the mount cannot read the capabilities of a caller outside its PID namespace")
-def test_capability_counts_outside_the_pid_namespace(shared_cluster, directories, tmp_path) -> None:
+def test_capability_counts_in_a_container(directories: Directories) -> None:
     create_inode(directories[0] / "file", 0o600, 1, 1)
-    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"):
-        check_outcome(is_permitted(BACKUP_PREFIX, "cat file", tmp_path / "mount" / directories[0].name), True)
+    assert is_permitted(f"{CONTAINER_PREFIX} {BACKUP_PREFIX}", "cat file", directories[1])

@@ -248,20 +248,6 @@ def test_close_of_a_child_does_not_report_the_failure_of_its_parent(cluster: Clu
         (second / "limited/file").read_bytes()
 
 
-@requires_root
-def test_failure_of_a_process_outside_the_pid_namespace_is_marked(cluster: Cluster, tmp_path: Path) -> None:
-    command = [b"unshare", b"--mount", b"--fork", b"--kill-child", b"--pid", b"--mount-proc",
-               *make_command("mount", "--foreground", tmp_path)]
-    with subprocess.Popen(command, env=cluster.environment) as container:
-        try:
-            mount_point = Path(f"/proc/{container.pid}/root{tmp_path}")
-            wait_until((mount_point / "limited").exists, "it is mounted")
-            run_writer(mount_point, "os._exit(0)")
-            wait_for_mark(cluster)
-        finally:
-            container.kill()
-
-
 def test_failure_is_marked_if_the_process_is_killed_in_fsync(cluster: Cluster) -> None:
     path = cluster.mount() / "limited/file"
     cluster.run_local("pause", "storage-0", "storage-1")

@@ -6,8 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import wait_until
-from mount_support import (Directories, mount_in_foreground, mount_in_pid_namespace, open_descriptor,
-                           requires_root, start_python)
+from mount_support import Directories, mount_in_foreground, open_descriptor, start_python
 
 PAGE = b"a" * mmap.PAGESIZE
 TRUNCATING_OPEN = "os.close(os.open(path, os.O_WRONLY | os.O_TRUNC))"
@@ -61,16 +60,8 @@ def test_late_reply_keeps_the_size_of_a_later_save(directories: Directories, sta
     assert count_missed_saves(directories, statement) == 0
 
 
-@requires_root
-def test_late_open_outside_the_pid_namespace_keeps_the_size(shared_cluster, directories, tmp_path):
-    directory = tmp_path / "mount" / directories[0].name
-    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"):
-        assert count_missed_saves((directory, directories[1]), TRUNCATING_OPEN) == 0
-
-
 @pytest.mark.parametrize("delays_mount", [False, True])
 def test_late_create_keeps_the_size_of_a_later_save(shared_cluster, directories, mount_point, delays_mount):
-    """With `default_permissions`, a getattr would follow the create."""
     mount = mount_in_foreground(shared_cluster, mount_point, "-o", "noallow_other")
     directory = mount_point / directories[0].name
     statement = ("file = os.open(f'{path}/{int(line)}', os.O_RDWR | os.O_CREAT); input(); "

@@ -1,13 +1,9 @@
 """What one user of a shared mount can learn about the files of another."""
 
-import contextlib
 import errno
 import mmap
 import os
-import subprocess
-from pathlib import Path
 
-from harness import make_command, wait_until
 from mount_support import PYTHON, libc, open_descriptor, requires_root, run_program
 
 pytestmark = requires_root
@@ -52,31 +48,6 @@ def test_private_directory_cannot_be_watched(directories):
     for mode, expected in ((0o755, 0), (0o700, errno.EACCES)):
         (directories[1] / "watched").chmod(mode)
         assert get_error_number(1002, directories[0], statement) == expected
-
-
-@contextlib.contextmanager
-def mount_in_container(cluster, mount_point):
-    """Yields the id of a process whose children are in the mount's PID and mount namespaces."""
-    command = [b"unshare", b"--mount", b"--fork", b"--kill-child", b"--pid", b"--mount-proc",
-               *make_command("mount", "--foreground", mount_point)]
-    with subprocess.Popen(command, env=cluster.environment) as container:
-        try:
-            mounts_path = Path(f"/proc/{container.pid}/mountinfo")
-            wait_until(lambda: f" {mount_point} " in mounts_path.read_text(errors="replace"), "it is mounted")
-            yield container.pid
-        finally:
-            container.kill()
-
-
-def test_user_outside_the_pid_namespace_cannot_take_a_create(shared_cluster, store_directory, mount_point):
-    with mount_in_container(shared_cluster, mount_point) as pid:
-        directory = Path(f"/proc/{pid}/root{mount_point}{store_directory}")
-        directory.chmod(0o1777)
-        run_program("nsenter", f"--pid=/proc/{pid}/ns/pid_for_children", f"--mount=/proc/{pid}/ns/mnt",
-                    PYTHON, "-c", CONCURRENT_CREATES, f"{mount_point}{store_directory}")
-        assert get_error_number(1001, directory, "os.mknod('private', 0o600)") == 0
-        assert get_error_number(1002, directory, "os.open('private', os.O_RDWR)") == errno.EACCES
-        assert get_error_number(1001, directory, "os.open('private', os.O_RDWR)") == 0
 
 
 def test_new_owner_of_a_directory_may_change_it(directories):

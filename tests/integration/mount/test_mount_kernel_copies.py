@@ -133,7 +133,7 @@ def test_opening_an_unchanged_file_keeps_its_mapped_pages(directories: Directori
             assert kernel_reads.is_first_page_cached(mapping)
 
 
-@pytest.mark.parametrize("options", ["leases", "default_permissions,noleases"])
+@pytest.mark.parametrize("options", ["leases", "noleases"])
 def test_mount_that_is_cut_off_drops_its_pages(start_cluster: Callable[..., Cluster], options: str) -> None:
     offset = 16 << 20
     fault_source = ("import mmap, sys\nfile = open(sys.argv[1])\n"

@@ -5,6 +5,7 @@ import ctypes
 import errno
 import fcntl
 import itertools
+import mmap
 import os
 import random
 import re
@@ -20,7 +21,6 @@ import pytest
 from harness import COMMAND_TIMEOUT_S, make_command, wait_until
 from kernel_reads import (IOCB_CMD_PWRITE, get_address, is_io_uring_available, read_with_sendfile,
                           run_io_uring_request, run_libaio_request)
-from known_issues import check_outcome, mark_known_issue
 from mount_support import (KERNEL_VERSION, expect_error, is_mounted, mount_in_foreground, open_descriptor,
                            requires_root, run_program, start_python, wait_for_blocked_request)
 from test_mount_kernel_copies import get_kernel_size
@@ -61,20 +61,14 @@ def detach_mount(process, mount_point):
         yield Path(f"/proc/self/fd/{root}")
 
 
-def mount_without_fsopen(cluster, mount_point, *strace_options):
-    """Once it is detached, it has no path through which it could lower the kernel's sizes, like a user's."""
-    command = ["strace", "-D", "-f", "-qq", "-o", os.devnull, "-e", "inject=fsopen:error=EPERM",
+def mount_without_system_call(cluster, mount_point, name, *strace_options):
+    """A user's mount lacks fsopen, and also open_tree if it may not create a user namespace."""
+    command = ["strace", "-D", "-f", "-qq", "-o", os.devnull, "-e", f"inject={name}:error=EPERM",
                *strace_options, *make_command("mount", "--foreground", mount_point)]
     process = subprocess.Popen(command, env=cluster.environment)
     wait_until(lambda: is_mounted(mount_point) or process.poll() is not None, "it is mounted")
     assert process.poll() is None
     return process
-
-
-def parametrize_detached_mount(is_deterministic):
-    known_issue = mark_known_issue("a user's detached mount has no path to its files", is_deterministic)
-    return pytest.mark.parametrize(
-        "start_mount", [mount_in_foreground, pytest.param(mount_without_fsopen, marks=known_issue)])
 
 
 @contextlib.contextmanager
@@ -187,15 +181,13 @@ def test_asynchronous_rwf_noappend_overwrites_after_a_failed_write(shared_cluste
 
 
 @requires_root
-@parametrize_detached_mount(is_deterministic=False)
 @pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
-def test_asynchronous_rwf_noappend_overwrites_on_a_detached_mount(shared_cluster, directories, mount_point,
-                                                                  start_mount):
-    with (detach_mount(start_mount(shared_cluster, mount_point), mount_point) as root,
+def test_asynchronous_rwf_noappend_overwrites_on_a_detached_mount(shared_cluster, directories, mount_point):
+    with (detach_mount(mount_in_foreground(shared_cluster, mount_point), mount_point) as root,
           open(root / directories[0].name / "file", "ab") as writer):
         (directories[0] / "file").write_bytes(b"old")
         write_with_libaio(writer.fileno(), b"new", 0, RWF_NOAPPEND)
-    check_outcome((directories[0] / "file").read_bytes(), b"new")
+    assert (directories[0] / "file").read_bytes() == b"new"
 
 
 def test_asynchronous_overwrite_is_not_taken_for_an_append_of_the_same_bytes(directories):
@@ -215,12 +207,12 @@ def test_failed_asynchronous_write_keeps_saved_bytes(shared_cluster, directories
     """While strace runs, it blocks the threads that send notifications, so the kernel keeps `old_size`."""
     path, expected = f"/{directories[0].name}/file", b"saved" * 2000
     shared_cluster.run("quota", "set", f"ridge:/{directories[0].name}", "--bytes", "64K")
-    process = mount_without_fsopen(shared_cluster, mount_point,
-                                   "-e", "inject=close_range:delay_enter=600s:when=2")
+    process = mount_without_system_call(shared_cluster, mount_point, "open_tree",
+                                        "-e", "inject=close_range:delay_enter=600s:when=2")
     status = Path(f"/proc/{process.pid}/status").read_text()
     tracer_pid = int(re.search(r"TracerPid:\s+([1-9]\d*)", status)[1])
-    with detach_mount(process, mount_point) as root:
-        writer = os.open(f"{root}{path}", os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+    writer = os.open(f"{mount_point}{path}", os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+    run_program("fusermount3", "-uz", mount_point)
     with ThreadPoolExecutor(1) as pool:
         try:
             os.pwritev(writer, [b"x" * old_size], 0, os.RWF_DSYNC)
@@ -238,10 +230,8 @@ def test_failed_asynchronous_write_keeps_saved_bytes(shared_cluster, directories
 
 
 @requires_root
-@pytest.mark.parametrize("start_mount", [mount_in_foreground, mount_without_fsopen])
-def test_file_opened_on_a_detached_mount_gets_the_saved_size(shared_cluster, directories, mount_point,
-                                                             start_mount):
-    with (detach_mount(start_mount(shared_cluster, mount_point), mount_point) as root,
+def test_file_opened_on_a_detached_mount_gets_the_saved_size(shared_cluster, directories, mount_point):
+    with (detach_mount(mount_in_foreground(shared_cluster, mount_point), mount_point) as root,
           open_descriptor(root / directories[0].name / "file", os.O_RDONLY | os.O_CREAT) as reader):
         with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_SYNC) as writer:
             for count in range(1, 4):
@@ -251,19 +241,47 @@ def test_file_opened_on_a_detached_mount_gets_the_saved_size(shared_cluster, dir
 
 
 @requires_root
-@parametrize_detached_mount(is_deterministic=True)
-def test_file_opened_on_a_detached_mount_follows_a_truncation(shared_cluster, directories, mount_point,
-                                                              start_mount):
+def test_file_opened_on_a_detached_mount_follows_a_truncation(shared_cluster, directories, mount_point):
     (directories[0] / "file").write_bytes(b"saved")
-    process = start_mount(shared_cluster, mount_point)
+    process = mount_in_foreground(shared_cluster, mount_point)
     with detach_mount(process, mount_point) as root:
         for size in (4, 2, 0):
             wait_until_private_mount_is_closed(process)
             with open_descriptor(root / directories[0].name / "file", os.O_RDONLY) as reader:
                 os.truncate(directories[0] / "file", size)
-                check_outcome(get_kernel_size(reader), size)
+                assert get_kernel_size(reader) == size
                 assert read_with_sendfile(reader) == b"saved"[:size]
     assert process.wait(COMMAND_TIMEOUT_S) == 0
+
+
+@requires_root
+@pytest.mark.parametrize("denied_call", ["fsopen", "open_tree"])
+def test_detached_mount_of_a_user_refuses_opens(shared_cluster, directories, mount_point, denied_call, capfd):
+    (directories[0] / "file").write_bytes(b"saved")
+    process = mount_without_system_call(shared_cluster, mount_point, denied_call)
+    with detach_mount(process, mount_point) as root:
+        for name, flags in (("file", os.O_RDONLY), ("file", os.O_WRONLY | os.O_TRUNC), ("new", os.O_CREAT)):
+            with expect_error(errno.EACCES):
+                os.open(root / directories[0].name / name, flags)
+    assert os.listdir(directories[0]) == ["file"] and (directories[0] / "file").read_bytes() == b"saved"
+    assert f"the mount was detached from {mount_point}" in capfd.readouterr().err
+
+
+@requires_root
+def test_open_file_of_an_unreachable_mount_gets_no_padded_page(shared_cluster, directories, mount_point):
+    mount_without_system_call(shared_cluster, mount_point, "open_tree")
+    path = directories[0] / "file"
+    path.write_bytes(b"old")
+    with open_descriptor(mount_point / directories[0].name / "file", os.O_RDONLY) as reader:
+        run_program("fusermount3", "-uz", mount_point)
+        with open_descriptor(path, os.O_WRONLY | os.O_SYNC) as writer:
+            os.write(writer, b"saved")
+        assert get_kernel_size(reader) == 5
+        os.truncate(path, 4)
+        with mmap.mmap(reader, 4, mmap.MAP_PRIVATE) as mapping, expect_error(errno.EFAULT):
+            with open_descriptor(directories[0] / "copy", os.O_WRONLY | os.O_CREAT) as output:
+                os.write(output, mapping)
+        assert os.pread(reader, 10, 0) == b"save"
 
 
 STAT_LOOP = """

@@ -5,22 +5,7 @@ import os
 import time
 
 from known_issues import check_outcome, mark_known_issue
-from mount_support import (mount_in_foreground, mount_in_pid_namespace, open_descriptor, requires_root,
-                           start_python)
-
-
-@mark_known_issue("the mount cannot see the RWF_APPEND of a caller outside its PID namespace",
-                  is_deterministic=False)
-@requires_root
-def test_rwf_append_outside_the_pid_namespace_overwrites_nothing(shared_cluster, directories, tmp_path):
-    path = tmp_path / "mount" / directories[0].name / "file"
-    with (mount_in_pid_namespace(shared_cluster, tmp_path / "mount"),
-          open_descriptor(path, os.O_WRONLY | os.O_CREAT) as writer,
-          open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_APPEND | os.O_SYNC) as other_writer):
-        for _ in range(5):
-            os.pwritev(writer, [b"a"], 0, os.RWF_APPEND)
-            os.write(other_writer, b"b")
-    check_outcome(bytes(sorted((directories[0] / "file").read_bytes())), b"aaaaabbbbb")
+from mount_support import mount_in_foreground, open_descriptor, start_python
 
 
 def test_incremental_backup_sees_a_later_save(directories):

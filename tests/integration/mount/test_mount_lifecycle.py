@@ -41,6 +41,20 @@ def test_sigterm_saves_buffered_writes_and_unmounts(shared_cluster: Cluster, sto
     assert shared_cluster.read_file(f"{store_directory}/file") == b"buffered"
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2])
+def test_reload_signal_ends_no_mount_or_server(start_cluster, mount_point: Path, signal_number: int) -> None:
+    cluster = start_cluster(storage_count=1)
+    process = mount_in_foreground(cluster, mount_point)
+    pids = [node["pid"] for node in cluster.list_nodes().values()]
+    with open(mount_point / "file", "wb", buffering=0) as file:
+        file.write(b"buffered")
+        for pid in (process.pid, *pids):
+            os.kill(pid, signal_number)
+        file.write(b" and later")
+    assert cluster.read_file("/file") == b"buffered and later"
+    assert process.poll() is None and [node["pid"] for node in cluster.list_nodes().values()] == pids
+
+
 def test_sigterm_of_a_detached_mount_keeps_its_successor(shared_cluster: Cluster, mount_point: Path) -> None:
     process = mount_in_foreground(shared_cluster, mount_point)
     with open_descriptor(mount_point, os.O_RDONLY):

@@ -9,12 +9,11 @@ from pathlib import Path
 
 import pytest
 from harness import wait_until
-from known_issues import check_outcome, mark_known_issue
 from lock_holder_scripts import HOLDER_SCRIPT, LOCK, LOCK_IN_CHILD, MAP, MAP_IN_THREAD, STORE, WRITE
 from lock_records import list_lock_records
 from lock_support import SCRIPT_PREFIX, take_lock
-from mount_support import (kill_mount, mount_in_foreground, mount_in_pid_namespace, open_descriptor,
-                           pause_processes, requires_root, run_program, start_python)
+from mount_support import (kill_mount, mount_in_foreground, open_descriptor, pause_processes, requires_root,
+                           run_program, start_python)
 
 DESCRIPTION_HOLDERS = {
     "child-locks": f"descriptor = open_lock_file(); {LOCK_IN_CHILD}",
@@ -322,16 +321,3 @@ def test_restart_fences_a_holder_on_a_bind_mount(start_cluster, mount_point, tmp
             assert holder.communicate("\n")[0] == "1\n"
     finally:
         run_program("umount", "--lazy", "--no-canonicalize", bind_path)
-
-
-@mark_known_issue("a restarted mount cannot see the descriptors of a process outside its PID namespace")
-@requires_root
-def test_restart_fences_a_holder_outside_the_pid_namespace(start_cluster, tmp_path):
-    cluster, mount_point = start_cluster(storage_count=1), tmp_path / "mount"
-    with contextlib.ExitStack() as stack:
-        with mount_in_pid_namespace(cluster, mount_point):
-            holder = stack.enter_context(start_python(RESTART_SCRIPT, mount_point))
-            assert holder.stdout.readline() == "ready\n"
-        mount_point.rmdir()
-        with mount_in_pid_namespace(cluster, mount_point):
-            check_outcome(holder.communicate("\n")[0], "1\n")

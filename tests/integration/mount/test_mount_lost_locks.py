@@ -10,8 +10,7 @@ from pathlib import Path
 import pytest
 from harness import Cluster
 from lock_support import SCRIPT_PREFIX, take_lock
-from mount_support import (mount_in_foreground, mount_in_pid_namespace, open_descriptor, pause_processes,
-                           requires_root, start_python)
+from mount_support import mount_in_foreground, open_descriptor, pause_processes, start_python
 
 # Arguments: the database, its journal mode and the kind of transaction.
 SQLITE_SCRIPT = """
@@ -233,14 +232,6 @@ def test_process_that_lost_a_shared_lock_changes_no_file(start_cluster, mount_po
     cluster = start_cluster(storage_count=2)
     mount_process = mount_in_foreground(cluster, mount_point)
     check_lost_lock_guards_file(mount_process.pid, mount_point, cluster.mount(), fcntl.LOCK_SH)
-
-
-@pytest.mark.slow
-@requires_root
-def test_lost_lock_fences_a_process_outside_the_pid_namespace(start_cluster, tmp_path):
-    cluster = start_cluster(storage_count=2)
-    with mount_in_pid_namespace(cluster, tmp_path / "mount") as mount_pid:
-        check_lost_lock_guards_file(mount_pid, tmp_path / "mount", cluster.mount(), fcntl.LOCK_EX)
 
 
 @pytest.mark.slow

@@ -1,13 +1,11 @@
 """The protection of files that are overwritten in part."""
 
-import contextlib
 import os
 from collections.abc import Callable
 
-import pytest
 from file_trees import MIB
 from harness import Cluster, wait_until
-from mount_support import mount_in_pid_namespace, open_descriptor, requires_root, start_python
+from mount_support import open_descriptor, start_python
 
 RECORD_OFFSETS = (0, 8 * MIB, 16 * MIB)
 SAVE_LOOP = f"""
@@ -46,26 +44,21 @@ def test_file_that_is_always_being_written_is_restored_to_a_later_save(
     assert version > 0
 
 
-@pytest.mark.parametrize("has_pid_namespace", [False, pytest.param(True, marks=requires_root)])
-def test_truncating_open_retains_the_earlier_contents(shared_cluster, store_directory, shared_mounts,
-                                                      tmp_path, has_pid_namespace) -> None:
+def test_truncating_open_retains_the_earlier_contents(shared_cluster, store_directory, shared_mounts) -> None:
     name = f"{store_directory}/file"
     shared_cluster.run("policy", "set", f"ridge:{store_directory}", "-N", 2)
     shared_cluster.write_file(name, b"old")
     shared_cluster.run("resync", "wait", f"ridge:{name}")
-    with contextlib.ExitStack() as stack:
-        if has_pid_namespace:
-            stack.enter_context(mount_in_pid_namespace(shared_cluster, tmp_path / "mount"))
-        path = (tmp_path / "mount" if has_pid_namespace else shared_mounts[0]) / name[1:]
-        with open_descriptor(path, os.O_WRONLY | os.O_TRUNC | os.O_SYNC) as writer:
-            os.write(writer, b"new")
-            shared_cluster.run("mirror", "extend", "-N", 2, f"ridge:{name}")
-            shared_cluster.run("resync", "wait", f"ridge:{name}")
-            shared_cluster.run("mirror", "delete", "--mirror-id", 1, f"ridge:{name}")
-            result = shared_cluster.run("mirror", "delete", "--mirror-id", 2, f"ridge:{name}", exit_code=3)
-            assert b"O_TRUNC" in result.stdout + result.stderr
-        wait_until(lambda: shared_cluster.spawn("mirror", "delete", "--mirror-id", 2,
-                                                f"ridge:{name}").wait() == 0, "the release ends the refusal")
+    path = shared_mounts[0] / name[1:]
+    with open_descriptor(path, os.O_WRONLY | os.O_TRUNC | os.O_SYNC) as writer:
+        os.write(writer, b"new")
+        shared_cluster.run("mirror", "extend", "-N", 2, f"ridge:{name}")
+        shared_cluster.run("resync", "wait", f"ridge:{name}")
+        shared_cluster.run("mirror", "delete", "--mirror-id", 1, f"ridge:{name}")
+        result = shared_cluster.run("mirror", "delete", "--mirror-id", 2, f"ridge:{name}", exit_code=3)
+        assert b"O_TRUNC" in result.stdout + result.stderr
+    wait_until(lambda: shared_cluster.spawn("mirror", "delete", "--mirror-id", 2,
+                                            f"ridge:{name}").wait() == 0, "the release ends the refusal")
 
 
 def test_immediate_overwrite_waits_for_its_redundancy(start_cluster: Callable[..., Cluster]) -> None:

@@ -37,7 +37,7 @@ def create_concurrently(directory: Path, flags: int = CREATE_FLAGS) -> None:
 
 @pytest.fixture(scope="module")
 def own_mounts(shared_cluster: Cluster) -> Directories:
-    return shared_cluster.mount(), shared_cluster.mount("-o", "default_permissions")
+    return shared_cluster.mount(), shared_cluster.mount()
 
 
 @pytest.fixture

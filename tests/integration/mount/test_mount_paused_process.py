@@ -5,15 +5,14 @@ import ctypes
 import mmap
 import os
 import signal
-import subprocess
 from pathlib import Path
 
 import pytest
-from harness import IS_SANITIZED, make_command, wait_until
+from harness import IS_SANITIZED, wait_until
 from kernel_reads import get_address
 from known_issues import check_outcome, mark_known_issue
 from mount_support import (KERNEL_VERSION, check_libc_result, kill_mount, libc, mount_in_foreground,
-                           open_descriptor, pause_processes, read_watchdog_pid, requires_root, start_python)
+                           open_descriptor, pause_processes, read_watchdog_pid, start_python)
 from test_mount_kernel_copies import get_kernel_size
 
 PAGE_COUNT = 100
@@ -143,20 +142,3 @@ def test_paused_mount_does_not_copy_to_an_old_size(shared_cluster, directories, 
           pause_processes(process.pid)):
         overwrite_file(directories[0])
         check_outcome(get_kernel_size(reader) >= SIZE, True)
-
-
-@requires_root
-@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer needs /proc")
-def test_mount_without_proc_gets_the_saved_size(shared_cluster, directories, mount_point):
-    (directories[0] / "file").write_bytes(b"old")
-    command = ["unshare", "--mount", "sh", "-ec", 'mount -t tmpfs empty /proc; exec "$@"', "sh",
-               *make_command("mount", "--foreground", mount_point)]
-    with subprocess.Popen(command, env=shared_cluster.environment) as process:
-        try:
-            path = f"/proc/{process.pid}/root{mount_point}/{directories[0].name}/file"
-            wait_until(lambda: os.path.exists(path) or process.poll() is not None, "it is mounted")
-            with open_descriptor(path, os.O_RDONLY) as descriptor:
-                (directories[0] / "file").write_bytes(b"n" * SIZE)
-                assert get_kernel_size(descriptor) == SIZE
-        finally:
-            process.terminate()

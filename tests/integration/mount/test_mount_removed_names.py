@@ -78,7 +78,7 @@ def test_user_key_reads_an_open_file_of_a_removed_directory(
 
 @requires_root
 def test_new_owner_may_change_a_directory(shared_cluster: Cluster, store_directory: str) -> None:
-    parent = shared_cluster.mount("-o", "default_permissions") / store_directory[1:]
+    parent = shared_cluster.mount() / store_directory[1:]
     parent.chmod(0o1777)
     for index in range(8):
         run_program("mkdir", parent / str(index))

@@ -10,8 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from known_issues import check_outcome, mark_known_issue
-from mount_support import mount_in_pid_namespace, open_descriptor, requires_root
+from mount_support import expect_error, mount_without_caller_access, open_descriptor, requires_root
 
 JOB_COUNT = 100
 
@@ -60,79 +59,14 @@ def test_consecutive_lookups_of_one_file_succeed(shared_cluster, directories, mo
     assert os.stat("first").st_ino == os.stat("second").st_ino == inode_number
 
 
-@requires_root
-@pytest.mark.parametrize("create_job", [Path.touch, Path.mkdir])
-def test_one_rename_succeeds_outside_the_pid_namespace(shared_cluster, directories, tmp_path, create_job):
-    job_count = 200
-    for job in range(job_count):
-        create_job(directories[0] / f"{job}.queued")
-    barrier = threading.Barrier(2, timeout=120)
-    is_finished = threading.Event()
-
-    def claim_jobs(directory):
-        claim_count = 0
-        for job in range(job_count):
-            barrier.wait()
-            time.sleep(random.random() * 0.003)
-            with contextlib.suppress(FileNotFoundError):
-                os.rename(directory / f"{job}.queued", directory / f"{job}.running")
-                claim_count += 1
-        return claim_count
-
-    def look_up_repeatedly(path):
-        while not is_finished.wait(0.0002):
-            path.exists()
-
-    other_directory = tmp_path / "mount" / directories[0].name
-    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"), ThreadPoolExecutor(3) as pool:
-        lookups = pool.submit(look_up_repeatedly, other_directory)
-        try:
-            claim_count = sum(pool.map(claim_jobs, [directories[0], other_directory]))
-        finally:
-            is_finished.set()
-        lookups.result()
-    assert claim_count == job_count
-
-
-@requires_root
-@pytest.mark.parametrize("options", ["defaults", "noallow_other"])
-def test_renamed_file_is_usable_outside_the_pid_namespace(shared_cluster, directories, tmp_path, options):
-    directory = tmp_path / "mount" / directories[0].name
-    (directories[0] / "first").write_bytes(b"contents")
-    with (mount_in_pid_namespace(shared_cluster, tmp_path / "mount", "-o", options),
-          open_descriptor(directory / "first", os.O_RDONLY) as reader):
-        (directories[0] / "first").rename(directories[0] / "second")
-        assert (directory / "second").stat().st_ino == os.fstat(reader).st_ino
-        assert (directory / "second").read_bytes() == b"contents"
-        (directories[0] / "second").rename(directories[0] / "third")
-        os.truncate(directory / "third", 3)
-        assert os.pread(reader, 10, 0) == b"con"
-
-
 @pytest.mark.parametrize("create_job", [Path.touch, os.mkfifo])
 def test_one_rename_onto_a_cached_name_succeeds(shared_cluster, store_directory, create_job):
     check_renames_onto_a_cached_name(
         [shared_cluster.mount("-o", "noallow_other") / store_directory[1:] for _ in range(3)], create_job)
 
 
-@requires_root
-@pytest.mark.parametrize("options", [
-    "defaults",
-    pytest.param("noallow_other", marks=mark_known_issue("a FIFO that may be opened cannot have an alias",
-                                                         is_deterministic=False)),
-])
-def test_one_rename_of_a_fifo_succeeds_outside_the_pid_namespace(shared_cluster, directories, tmp_path,
-                                                                 options):
-    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount", "-o", options):
-        check_renames_onto_a_cached_name([*directories, tmp_path / "mount" / directories[0].name], os.mkfifo)
-
-
-@requires_root
-@pytest.mark.parametrize("options", ["defaults", "noallow_other"])
-def test_renamed_fifo_stays_connected_outside_the_pid_namespace(shared_cluster, directories, tmp_path,
-                                                                options):
-    with (mount_in_pid_namespace(shared_cluster, tmp_path / "mount", "-o", options),
-          contextlib.chdir(tmp_path / "mount" / directories[0].name)):
+def test_renamed_fifo_stays_connected(directories):
+    with contextlib.chdir(directories[1]):
         for _ in range(2):  # The second time, the kernel has cached the new name.
             os.mkfifo("old")
             with open_descriptor(Path("old"), os.O_RDONLY | os.O_NONBLOCK) as reader:
@@ -142,18 +76,22 @@ def test_renamed_fifo_stays_connected_outside_the_pid_namespace(shared_cluster, 
                 assert os.read(reader, 1) == b"x"
 
 
+def test_mkfifo_on_a_renamed_fifo_gives_eexist(directories):
+    for name in ("new", "old"):
+        os.mkfifo(directories[1] / name)
+        (directories[1] / name).stat()
+    (directories[0] / "old").rename(directories[0] / "new")
+    with expect_error(errno.EEXIST):
+        os.mkfifo(directories[1] / "new")
+
+
 @requires_root
-@mark_known_issue("the lookup of a mknod looks like that of a rename", is_deterministic=False)
-def test_mkfifo_on_a_renamed_fifo_gives_eexist(shared_cluster, directories, tmp_path):
-    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"):
-        directory = tmp_path / "mount" / directories[0].name
-        for name in ("new", "old"):
-            os.mkfifo(directory / name)
-            (directory / name).stat()
-        (directories[0] / "old").rename(directories[0] / "new")
-        with pytest.raises(OSError) as failure:
-            os.mkfifo(directory / "new")
-    check_outcome(failure.value.errno, errno.EEXIST)
+@pytest.mark.parametrize("create_job", [Path.touch, os.mkfifo])
+def test_one_uninspectable_rename_succeeds(shared_cluster, store_directory, tmp_path, create_job):
+    with contextlib.ExitStack() as stack:
+        mounts = [stack.enter_context(mount_without_caller_access(shared_cluster, tmp_path / name))
+                  for name in "abc"]
+        check_renames_onto_a_cached_name([mount / store_directory[1:] for mount in mounts], create_job)
 
 
 def check_renames_onto_a_cached_name(parents, create_job):
@@ -175,21 +113,4 @@ def check_renames_onto_a_cached_name(parents, create_job):
         for _ in range(JOB_COUNT):
             create_job(directories[0] / "queued")
             assert all((directory / "job").exists() for directory in directories)
-            check_outcome(sum(pool.map(claim_job, directories)), 1)
-
-
-@requires_root
-def test_file_replaced_twice_opens_outside_the_pid_namespace(shared_cluster, directories, tmp_path):
-    directory = tmp_path / "mount" / directories[0].name
-
-    def replace_file(contents):
-        (directories[0] / "state.tmp").write_bytes(contents)
-        (directory / "state.tmp").stat()
-        (directories[0] / "state.tmp").rename(directories[0] / "state")
-
-    with mount_in_pid_namespace(shared_cluster, tmp_path / "mount"), ThreadPoolExecutor(1) as pool:
-        replace_file(b"first")
-        read = pool.submit((directory / "state").read_bytes)
-        time.sleep(1)  # The open waits for 2 s.
-        replace_file(b"second")
-        assert read.result() in (b"first", b"second")
+            assert sum(pool.map(claim_job, directories)) == 1

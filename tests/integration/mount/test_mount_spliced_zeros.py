@@ -10,9 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from kernel_reads import read_through_pipe
 from known_issues import check_outcome, mark_known_issue
-from mount_support import (KERNEL_VERSION, open_descriptor, pause_processes, requires_root, start_python,
-                           wait_for_blocked_request)
-from test_mount_kernel_size import detach_mount, parametrize_detached_mount
+from mount_support import (KERNEL_VERSION, mount_in_foreground, open_descriptor, pause_processes,
+                           requires_root, start_python, wait_for_blocked_request)
+from test_mount_kernel_size import detach_mount
 
 # Repeats its second argument, and then prints `zero_offsets`.
 LOOP_SCRIPT = """
@@ -74,8 +74,7 @@ def test_store_into_saved_bytes_lasts_during_an_extension(directories, extend_fi
 
 
 @requires_root
-@parametrize_detached_mount(is_deterministic=False)
-def test_page_fault_on_a_detached_mount_caches_no_zeros(start_cluster, mount_point, start_mount):
+def test_page_fault_on_a_detached_mount_caches_no_zeros(start_cluster, mount_point):
     offset = 1 << 20
     source = ("import mmap, sys\nfile = open(sys.argv[1])\n"
               "mapping = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)\n"
@@ -83,7 +82,7 @@ def test_page_fault_on_a_detached_mount_caches_no_zeros(start_cluster, mount_poi
     cluster = start_cluster(storage_count=1)
     cluster.write_file("/file", b"o" * (offset + mmap.PAGESIZE))
     with contextlib.ExitStack() as stack:
-        root = stack.enter_context(detach_mount(start_mount(cluster, mount_point), mount_point))
+        root = stack.enter_context(detach_mount(mount_in_foreground(cluster, mount_point), mount_point))
         process = stack.enter_context(start_python(source, f"/proc/{os.getpid()}/fd/{root.name}/file"))
         assert process.stdout.readline() == "\n"
         reader, writer = (stack.enter_context(open_descriptor(root / "file", flags))
@@ -96,4 +95,4 @@ def test_page_fault_on_a_detached_mount_caches_no_zeros(start_cluster, mount_poi
             os.write(writer, b"n")
         assert process.stdout.readline() == "n\n"
         contents = read_through_pipe(lambda pipe, size: os.sendfile(pipe, reader, offset + size, 4096))
-        check_outcome(contents[:4], b"nnn")
+        assert contents[:4] == b"nnn"

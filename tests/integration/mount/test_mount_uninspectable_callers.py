@@ -9,8 +9,8 @@ import time
 from pathlib import Path
 
 import pytest
-from known_issues import check_outcome, mark_known_issue
-from mount_support import libc, mount_in_pid_namespace, requires_root, start_python, wait_for_blocked_request
+from mount_support import (libc, mount_without_caller_access, requires_root, start_python,
+                           wait_for_blocked_request)
 
 pytestmark = requires_root
 
@@ -45,11 +45,10 @@ input()
         return bool(select.select([events], [], [], 0)[0])
 
 
-@mark_known_issue("the mount cannot see the signals of a caller outside its PID namespace", False)
-def test_fatal_signal_ends_a_change_outside_the_pid_namespace(start_cluster, tmp_path: Path) -> None:
+def test_fatal_signal_ends_a_change(start_cluster, tmp_path: Path) -> None:
     cluster = start_cluster(storage_count=2)
     source = "import sys; file = open(sys.argv[1], 'w'); print(); input(); file.truncate(1)"
-    with (mount_in_pid_namespace(cluster, tmp_path / "mount"),
+    with (mount_without_caller_access(cluster, tmp_path / "mount"),
           start_python(source, tmp_path / "mount/file") as caller):
         caller.stdout.readline()
         cluster.run_local("pause", "meta-0")
@@ -57,11 +56,8 @@ def test_fatal_signal_ends_a_change_outside_the_pid_namespace(start_cluster, tmp
         wait_for_blocked_request(caller)
         time.sleep(0.2)  # The kernel would drop a request that the mount has not read.
         caller.kill()
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            caller.wait(2)
-        has_exited = caller.poll() is not None
+        assert caller.wait(30) == -signal.SIGKILL  # The change itself would fail after 60 s.
         cluster.run_local("resume", "meta-0")
-    check_outcome(has_exited, True)
 
 
 @contextlib.contextmanager
@@ -77,7 +73,7 @@ input()
 """
     with contextlib.ExitStack() as stack:
         readers = []
-        with mount_in_pid_namespace(cluster, mount_point, "--unavailable-timeout", "10m"):
+        with mount_without_caller_access(cluster, mount_point, "--unavailable-timeout", "10m"):
             for index, statement in enumerate(statements):
                 cluster.write_file(f"/{index}", b"data" * 100_000)
                 reader = stack.enter_context(start_python(source + statement, mount_point / str(index)))
@@ -91,7 +87,7 @@ input()
             yield readers
 
 
-def test_only_a_fatal_signal_ends_a_page_read_outside_the_pid_namespace(start_cluster, tmp_path: Path):
+def test_only_a_fatal_signal_ends_a_page_read(start_cluster, tmp_path: Path):
     cluster = start_cluster(storage_count=1)
     statements = "mapping[0]", "mapping[0]", "os.sendfile(output, descriptor, 0, 4096)"
     with block_page_reads(cluster, tmp_path / "mount", *statements) as (signalled_reader, *killed_readers):
@@ -104,12 +100,11 @@ def test_only_a_fatal_signal_ends_a_page_read_outside_the_pid_namespace(start_cl
 
 
 @pytest.mark.slow
-@mark_known_issue("the mount cannot see the signals of a caller outside its PID namespace")
-def test_handled_signal_fails_no_write_from_a_mapping_outside_the_pid_namespace(start_cluster, tmp_path):
+def test_handled_signal_fails_no_write_from_a_mapping(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=1)
     with block_page_reads(cluster, tmp_path / "mount", "os.write(output, mapping)") as (reader,):
         reader.send_signal(signal.SIGUSR1)
         with contextlib.suppress(subprocess.TimeoutExpired):
             reader.wait(90)
         exit_code = reader.poll()
-    check_outcome(exit_code, None)
+    assert exit_code is None

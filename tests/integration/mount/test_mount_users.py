@@ -43,10 +43,8 @@ print(*map(get_error_number, [
 """
 
 
-@pytest.mark.parametrize("options", ["defaults", "default_permissions"])
-def test_mode_of_a_fifo_or_socket_is_checked(shared_cluster: Cluster, store_directory: str,
-                                             options: str) -> None:
-    directory = shared_cluster.mount("-o", options) / store_directory[1:]
+def test_mode_of_a_fifo_or_socket_is_checked(directories: tuple[Path, Path]) -> None:
+    directory = directories[0]
     os.mkfifo(directory / "fifo")
     denied = errno.EACCES
     with socket.socket(socket.AF_UNIX) as server, contextlib.chdir(directory):
@@ -132,6 +130,17 @@ def run_with_user_mount(test: Callable[[Cluster, Path, Path], None]) -> None:
         Path(name).chmod(0o755)
         Path(name, "private").mkdir()
         pool.submit(run_test, Path(name)).result()
+
+
+def test_user_cannot_mount_with_the_key_of_another_uid() -> None:
+    def check_mount(_: Cluster, user_mount: Path, __: Path) -> None:
+        key = user_mount.with_name("key")
+        os.chown(key, 1001, 1001)
+        result = subprocess.run([user_mount.with_name("ridge"), "mount", "--config", key, user_mount.parent],
+                                capture_output=True, timeout=COMMAND_TIMEOUT_S, user=1001)
+        assert result.returncode == 1 and b"use a key for uid 1001" in result.stderr
+
+    run_with_user_mount(check_mount)
 
 
 def test_user_mounts_with_their_own_key() -> None:

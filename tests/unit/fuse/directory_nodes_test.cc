@@ -45,10 +45,8 @@ TEST_F(DirectoryNodesTest, ReusesNoNodeAfterAnAmbiguousRename) {
   EXPECT_NE(nodes_.add_reference({old_parent_id_, "e"}, kMovedInode), node_id_);
 }
 
-TEST_F(DirectoryNodesTest, MovesOnlyAWorkingDirectoryAndNeverBelowItself) {
+TEST_F(DirectoryNodesTest, NeverMovesANodeBelowItself) {
   const NodeId child_id = nodes_.add_reference({node_id_, "child"}, make_inode_id(ShardId{2}, 8));
-  EXPECT_EQ(nodes_.find_movable_node(new_parent_id_, kMovedInode), std::nullopt);
-  nodes_.mark_as_working_directory(child_id);
   EXPECT_EQ(nodes_.find_movable_node(new_parent_id_, kMovedInode), node_id_);
   EXPECT_EQ(nodes_.find_movable_node(child_id, kMovedInode), std::nullopt);
 }
