@@ -1,4 +1,4 @@
-"""Marks the tests of the README's known issues."""
+"""Marks the tests of the README's known issues, and of the limits in docs/limits.md."""
 
 import pytest
 

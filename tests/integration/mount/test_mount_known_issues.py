@@ -1,11 +1,15 @@
-"""Open bugs of the mount. The README lists them under "Known issues"."""
+"""Open bugs and limits of the mount. The README and docs/limits.md list them."""
 
 import contextlib
+import fcntl
 import os
 import time
 
+import pytest
 from known_issues import check_outcome, mark_known_issue
-from mount_support import mount_in_foreground, open_descriptor, start_python
+from mount_support import (KERNEL_VERSION, check_libc_result, libc, mount_in_foreground,
+                           mount_without_caller_access, open_descriptor, requires_root, start_python)
+from test_mount_kernel_size import RWF_NOAPPEND
 
 
 def test_incremental_backup_sees_a_later_save(directories):
@@ -54,3 +58,46 @@ while True:
                 os.link(str(descriptor), link_path, src_dir_fd=descriptor_directory)
             check_outcome(link_path.exists(), True)
             link_path.unlink()
+
+
+@mark_known_issue("FUSE omits the flags of a write call", is_deterministic=False)
+@requires_root
+@pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
+def test_rwf_noappend_at_the_size_keeps_its_offset(shared_cluster, directories, tmp_path):
+    flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
+    with (mount_without_caller_access(shared_cluster, tmp_path / "mount") as root,
+          open_descriptor(root / directories[0].name / "file", flags) as writer):
+        os.pwritev(writer, [b"header"], 0, RWF_NOAPPEND)
+        with open_descriptor(directories[0] / "file", flags) as other_writer:
+            os.pwritev(other_writer, [b"record"], 0, os.RWF_DSYNC)
+        os.fsync(writer)
+    check_outcome((directories[0] / "file").read_bytes(), b"headerrecord")
+
+
+@mark_known_issue("the kernel does not send syncfs", is_deterministic=False)
+def test_syncfs_saves_buffered_writes(directories):
+    with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_CREAT) as writer:
+        os.write(writer, b"buffered")
+        check_libc_result(libc.syncfs(writer))
+        check_outcome((directories[1] / "file").read_bytes(), b"buffered")
+
+
+@mark_known_issue("the kernel decides the flock of a directory")
+def test_flock_of_a_directory_excludes_another_mount(directories):
+    with (open_descriptor(directories[0], os.O_RDONLY) as holder,
+          open_descriptor(directories[1], os.O_RDONLY) as contender):
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(contender, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@mark_known_issue("the kernel computes the offset from its cached size", is_deterministic=False)
+def test_offset_after_an_append_is_its_end(directories):
+    flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
+    with (open_descriptor(directories[0] / "file", flags) as writer,
+          open_descriptor(directories[1] / "file", flags) as other_writer):
+        records = {writer: b"first", other_writer: b"other"}
+        for descriptor, record in records.items():
+            os.write(descriptor, record)
+        offsets = [os.lseek(descriptor, 0, os.SEEK_CUR) for descriptor in records]
+    check_outcome(sorted(offsets), [5, 10])
