@@ -8,7 +8,6 @@
 
 #include <fstream>
 
-#include "fuse/isolated_thread.h"
 #include "fuse/linux_capabilities.h"
 
 namespace ridge {
@@ -30,7 +29,7 @@ constexpr uint64_t kNoExportSupport = uint64_t{1} << 38;
 constexpr uint64_t kOptionalFlags = FUSE_INIT_EXT | kDirectIoAllowMmap | kNoExportSupport;
 
 Status check_system_calls() {
-  RIDGE_TRY(run_on_isolated_thread([] { return Status(); }));
+  if (::close_range(~0U, ~0U, CLOSE_RANGE_UNSHARE) != 0) return make_system_error(errno, "close_range");
   // The C library's replacement for statx(2) would send requests despite AT_STATX_DONT_SYNC.
   struct statx status{};
   if (::syscall(SYS_statx, AT_FDCWD, "/", AT_STATX_DONT_SYNC, 0, &status) != 0)

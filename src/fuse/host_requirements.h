@@ -8,7 +8,8 @@
 
 namespace ridge {
 
-// Checks the system calls, which a seccomp filter can also remove, and /proc.
+// Checks the system calls, which a seccomp filter can also remove, and /proc. The process must have only
+// one thread.
 Status check_host_requirements();
 
 // Takes the minor version and the flags of the kernel's FUSE_INIT. Returns the flags for the reply.
