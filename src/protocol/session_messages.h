@@ -58,12 +58,15 @@ struct Credentials {
   // Of the calling process. A shard refuses a mutation once one of these sessions has expired.
   std::vector<SessionFence> lock_fences;
   LinuxCapabilities linux_capabilities;
+  // The supplementary groups are unknown, and the caller's kernel has checked the request with them.
+  bool has_prechecked_groups = false;
 
   // Compares what decides permissions.
   bool operator==(const Credentials& other) const {
     return user_id == other.user_id && group_id == other.group_id &&
            supplementary_group_ids == other.supplementary_group_ids && is_prechecked == other.is_prechecked &&
-           linux_capabilities == other.linux_capabilities;
+           linux_capabilities == other.linux_capabilities &&
+           has_prechecked_groups == other.has_prechecked_groups;
   }
   bool is_group_member(uint32_t id) const {
     return group_id == id || std::ranges::count(supplementary_group_ids, id) > 0;
