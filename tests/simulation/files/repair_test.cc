@@ -186,6 +186,38 @@ SIMULATION_TEST_F(Repair, CommitOfABlobThatItsDiskHasLostIsRefused) {
   EXPECT_THAT(co_await list_lost_files(), testing::IsEmpty());
 }
 
+// The first map in which the shard sees the new target already counts the loss.
+SIMULATION_TEST_F(Repair, CommitOfABlobThatATargetLostBeforeTheShardKnewItIsRefused) {
+  co_await start_cluster({.meta_count = 2, .storage_count = 1, .shard_count = 1, .replica_count = 1});
+  const TestFile file = co_await put_file("file", 0, kOneMirror);
+  const ShardId shard_id = get_shard_id(file.id);
+  ShardCaller& caller = client->get_shard_caller();
+  CO_ASSERT_ASSIGN(const AcquireGrantReply grant, co_await caller.call_read(shard_id, AcquireGrantRequest()));
+  CO_ASSERT_ASSIGN(const std::string leader_name, co_await cluster->find_leader_name(shard_id));
+  cluster->get_host(leader_name).kill();
+  cluster->start_node("storage-1");
+  co_await sleep_for(2s);
+  CO_ASSERT_OK(co_await get_connection().refresh_map());
+  SimulatedDisk& disk = cluster->get_host("storage-1").get_disk();
+  const DiskSnapshot snapshot = disk.take_snapshot();
+  const BlobRef blob{TargetId{2}, make_blob_id(grant.grant_id, 0), compute_checksum("data")};
+  const PutBlobRequest put{
+      .blob_id = blob.blob_id, .checksum = blob.checksum, .data = Bytes::copy_from("data")};
+  CO_ASSERT_ASSIGN(const PutBlobReply reply, co_await get_connection().call_target(blob.target_id, put));
+  cluster->get_host("storage-1").crash();
+  disk.restore_snapshot(snapshot);
+  cluster->start_node("storage-1");
+  co_await sleep_for(3s);
+  cluster->start_node(leader_name);
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+
+  const ChunkWrite write{.layer = {.ranges = {{0, 4}}, .unit_size = 4, .units = {blob}},
+                         .receipts = {reply.receipt}};
+  const CommitWriteRequest request{.inode_id = file.id, .write = {.chunks = {write}}};
+  EXPECT_ERROR(co_await caller.call_mutation(shard_id, request), ErrorCode::kGrantClosed);
+  co_await expect_contents(file);
+}
+
 SIMULATION_TEST_F(Repair, VerifyNamesACorruptUnitAndItIsRebuilt) {
   co_await start_cluster();
   const TestFile file = co_await put_protected_file("file", 300'000, kParityPolicy);
