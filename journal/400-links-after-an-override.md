@@ -19,6 +19,7 @@ An inode without links is repaired like any other, and no quota refuses that. Wh
 | Hole | Fix |
 | --- | --- |
 | An open with `O_CREAT` used a name without the check of a lookup | A create checks it too |
+| A client answered a directory's second name from its lease | The start of a scan recalls the leases of present names, and none is granted until its end |
 | A check that timed out, or a repair that failed, let the request proceed | `kBusy`. Only a directory without any path from the root proceeds |
 | The repair of a partitioning ignored a failure of `repair_entries`, and moved the entries | It fails, except for a refusal, which can depend on that partitioning |
 | An ordinary partitioning could move unchecked entries to a shard that had finished | Its deciding transaction refuses while the scan is pending |
@@ -26,7 +27,7 @@ An inode without links is repaired like any other, and no quota refuses that. Wh
 | A scan could overtake a prepared transaction that adds an entry | It waits for those that are prepared when it starts |
 | A repair that asked the wrong partition got "not found", which counted as success | The scan checks again, and repeats if nothing has changed |
 
-Only the first has a directed test. The simulated check reaches partitionings in 166 of 600 seeds.
+Only the first two have directed tests. The simulated check reaches partitionings in 166 of 600 seeds.
 
 **Rejected.** Waiting for the scan inside the request that starts it, as the prototype did. A scan of millions of entries outlasts that request, and each retry would start the scan again.
 Storing that step 1 is done: it would save a rescan after a failover, for one more stored state.
@@ -39,4 +40,4 @@ and the names of its inodes, space returns only after the scans, and a directory
 `override-trusts-links` at seed 60 and `entry-scan-skips-orphans` at seed 5.
 
 **Remaining.** A coordinator that got the overridden shard's vote before the outage could decide only after the override and after its own scan. It waits 10 s for votes, so it would have to be
-paused meanwhile without losing its term. That leaves an unrecorded entry for `ridge fsck`. A client with leases can see a directory's second name until the scan recalls it.
+paused meanwhile without losing its term. That leaves an unrecorded entry for `ridge fsck`.

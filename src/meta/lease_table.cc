@@ -211,6 +211,16 @@ void LeaseTable::recall_all_leases(InodeId inode_id) {
   }
 }
 
+void LeaseTable::recall_all_present_names() {
+  std::vector<LeaseKey> name_keys;
+  for (const auto& [key, state] : keys_) {
+    if (key.kind == LeaseKind::kPresentNames) name_keys.push_back(key);
+  }
+  // The order of `keys_` differs between processes, and a simulation must be reproducible.
+  std::ranges::sort(name_keys, {}, &LeaseKey::inode_id);
+  for (const LeaseKey key : name_keys) recall_leases(key);
+}
+
 void LeaseTable::begin_request(const RequestHeader& header) {
   header_ = &header;
   required_barrier_ = 0;

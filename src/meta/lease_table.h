@@ -61,6 +61,7 @@ class LeaseTable {
   void record_read(InodeId inode_id);
   void recall_leases(LeaseKey key, bool is_for_one_name = false);
   void recall_all_leases(InodeId inode_id);
+  void recall_all_present_names();
   // Recalls what a change of one of the directory's names conflicts with.
   void recall_name_leases(InodeId directory_id, bool name_exists) {
     recall_leases({directory_id, name_exists ? LeaseKind::kPresentNames : LeaseKind::kAbsentNames},

@@ -90,7 +90,10 @@ Task<Result<EmptyReply>> EntryRepairer::handle_start_repair(const Identity& /*id
   ++request_count_;
   if (!std::exchange(is_scan_pending_, true)) tasks_.spawn(run_scans());
   shard_.get_leadership().begin_transaction().put(make_key(KeyPrefix::kPendingEntryScan), {});
+  // A lookup that a lease answers would skip repair_name().
+  shard_.get_leases().recall_all_present_names();
   co_await shard_.get_leadership().commit_transaction();
+  co_await shard_.get_leases().wait_for_recalls();
   co_return EmptyReply{};
 }
 

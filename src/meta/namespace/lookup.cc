@@ -94,7 +94,8 @@ Task<Result<InodeReply>> handle_lookup(Namespace& services, const Identity& iden
     }
     const LeaseKey names_key{request.directory_id, LeaseKind::kPresentNames};
     // While names are being removed, a lookup often precedes an unlink, which would recall the file's lease.
-    if (!services.shard.get_leases().can_grant(names_key)) request.open.should_lease = false;
+    if (!services.shard.get_leases().can_grant(names_key) || services.entry_repairer.is_scan_pending())
+      request.open.should_lease = false;
     const bool is_remote = get_shard_id(slot.entry.inode_id) != services.shard.get_id();
     Result<InodeReply> reply = is_remote ? make_remote_reply(slot.entry)
                                          : load_and_open(services, identity, context, slot.entry.inode_id,

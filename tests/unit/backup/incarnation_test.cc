@@ -266,6 +266,11 @@ struct TwoShardIncarnations : Incarnations {
     handle.reset();
   }
 
+  static Task<> keep_name_leased(NamespaceClient& names, Link link) {
+    for (;; co_await sleep_for(20ms))
+      std::ignore = co_await names.lookup_entry({}, link.directory_id, link.name);
+  }
+
   // Precedes the scan, which must end the retention of the file.
   Task<> expect_delayed_deletion(InodeId inode_id) {
     co_await sleep_for(3s);
@@ -711,6 +716,34 @@ SIMULATION_TEST_F(TwoShardIncarnations, OverriddenShardServesNoNameUntilTheOther
   for (const char* name : {"meta-0", "meta-1"}) cluster.start_node(name);
   EXPECT_EQ(co_await read_file("/parent/tree/inner"), "inner");
   EXPECT_EQ(co_await read_file("/tree/inner"), describe_error(ErrorCode::kNotFound));
+}
+
+SIMULATION_TEST_F(TwoShardIncarnations, LeaseHolderSeesNoSecondNameOfADirectory) {
+  co_await create_parent();
+  co_await create_tree(ShardId{2}, {parent_id, "tree"});
+  CO_ASSERT_OK(co_await client->get_namespace().rename({}, {parent_id, "tree"}, {kRootInode, "tree"}));
+  // Shard 1 keeps its leader, and thus its leases.
+  SimulatedNetwork& network = get_simulator().get_network();
+  for (const char* name : {"meta-0", "meta-1"}) network.block(name, "meta-2");
+  for (const char* name : {"meta-0", "meta-1"}) network.block("meta-2", name);
+  cluster.start_node("meta-2");
+  co_await sleep_for(5s);
+  const std::array shard_ids{ShardId{2}};
+  co_await override_replicas(shard_ids);
+  CO_ASSERT_ASSIGN(
+      const auto holder,
+      co_await Client::connect({.connection = cluster.get_connection_options(), .uses_leases = true}));
+  NamespaceClient& names = holder->get_namespace();
+  CO_ASSERT_OK(co_await names.lookup({}, kRootInode, "tree"));
+  TaskGroup tasks;
+  tasks.spawn(keep_name_leased(names, {kRootInode, "tree"}));
+  for (const char* name : {"meta-0", "meta-1"}) network.unblock(name, "meta-2");
+  for (const char* name : {"meta-0", "meta-1"}) network.unblock("meta-2", name);
+  for (const TimePoint deadline = get_time() + 1min;
+       !co_await client->get_namespace().lookup({}, parent_id, "tree"); co_await sleep_for(20ms)) {
+    CO_ASSERT_LT(get_time(), deadline);
+  }
+  EXPECT_ERROR(co_await names.lookup_entry({}, kRootInode, "tree"), ErrorCode::kNotFound);
 }
 
 SIMULATION_TEST_F(TwoShardIncarnations, CreateRecordsTheRestoredNameOfAnOpenFile) {
