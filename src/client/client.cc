@@ -304,7 +304,7 @@ std::optional<OpenFile> Client::defer_create(const Credentials& credentials, con
                                 .mode = mode,
                                 .open = {.access = kWriteAccess, .should_keep_open = true},
                                 .reserved_id = *inode_id,
-                                .should_claim_writes = true});
+                                .should_lease_whole_file = true});
   return OpenFile(std::move(handle));
 }
 
@@ -336,11 +336,16 @@ Task<> Client::wait_for_concurrent_commit(Attributes attributes) {
   co_await writer->wait_for_concurrent_commit(attributes);
 }
 
-Task<> Client::flush_file(InodeId inode_id) {
+Task<> Client::flush_leased_writes(InodeId inode_id) {
   FileWriter* writer = implementation_->find_writer(inode_id);
   if (writer == nullptr) co_return;
   const std::shared_ptr<FileWriter> reference = writer->shared_from_this();
-  co_await writer->flush();
+  co_await writer->flush_leased_writes();
+}
+
+bool Client::has_open_leased_append(InodeId inode_id) {
+  const FileWriter* writer = implementation_->find_writer(inode_id);
+  return writer != nullptr && writer->has_open_leased_append();
 }
 
 Generation Client::get_written_generation(InodeId inode_id) {

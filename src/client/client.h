@@ -94,8 +94,10 @@ class Client {
   // Call it before that if the size must be exact. It waits for a commit in flight that `attributes` may or
   // may not include.
   Task<> wait_for_concurrent_commit(Attributes attributes);
-  // Waits until this client's earlier changes of the file are committed or have failed.
-  Task<> flush_file(InodeId inode_id);
+  // Waits until the file's earlier writes with WriteSource::kLeasedCall are committed or have failed.
+  Task<> flush_leased_writes(InodeId inode_id);
+  // True if the next leased append would join earlier ones in one commit.
+  bool has_open_leased_append(InodeId inode_id);
   // Returns the data generation of this client's last change of an open file, or zero.
   Generation get_written_generation(InodeId inode_id);
   // `handler` is called when a failed save has discarded a file's buffered writes. It may be null.

@@ -87,6 +87,7 @@ Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain 
   for (uint64_t position = 0; position < data.size();) {
     co_await wait_for_buffer_space();
     if (source != WriteSource::kMapping) RIDGE_CO_TRY(report_failure(caller));
+    select_lease(source);
     if (open_append_) seal_buffer(*open_append_);
 
     const ChunkIndex index = (offset + position) / kChunkSize;
@@ -104,10 +105,11 @@ Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain 
   co_return {};
 }
 
-Task<Status> FileWriter::append(const Caller& caller, ByteChain data) {
+Task<Status> FileWriter::append(const Caller& caller, ByteChain data, WriteSource source) {
   if (data.empty()) co_return {};
   co_await wait_for_buffer_space();
   RIDGE_CO_TRY(report_failure(caller));
+  select_lease(source);
   if (!open_append_) {
     seal_buffers();
     open_append_ = create_buffer(caller.credentials, std::nullopt);
@@ -121,6 +123,7 @@ std::unique_ptr<FileWriter::Change> FileWriter::create_buffer(const Credentials&
   auto change = std::make_unique<Change>();
   change->credentials = credentials;
   change->chunk_index = chunk_index;
+  change->lease_incarnation = open_lease_incarnation_;
   change->base_offset = chunk_index ? get_chunk_range(*chunk_index).begin : get_projected_size();
   change->account.emplace(context_.write_budget, [this] { seal_buffers(); });
   return change;
@@ -130,7 +133,6 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
                                WriteSource source) {
   change.record_caller(source == WriteSource::kMapping ? kMappingCallerId : caller.id,
                        {offset, offset + data.size()});
-  change.is_claimed &= source == WriteSource::kClaimedCall;
   if (caller.credentials.user_id != 0) change.credentials = caller.credentials;
   if (change.lock_fences.empty()) change.fenced_generation = attributes_.data_generation;
   // A write-back is accepted after the loss of a lock, so `attributes_` can include the next holder's saves.

@@ -79,7 +79,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   static bool has_any_failed();
 
   Task<Status> write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source);
-  Task<Status> append(const Caller& caller, ByteChain data);
+  Task<Status> append(const Caller& caller, ByteChain data, WriteSource source);
   Task<Result<Attributes>> set_attributes(Credentials credentials, AttributeChange change);
   Task<Result<Attributes>> punch_hole(Credentials credentials, ByteRange range);
   // O_TRUNC. Each call needs one call of end_truncation(), whatever its result.
@@ -87,6 +87,13 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // The same for a truncation that the open has made.
   void record_truncation() { ++truncating_handle_count_; }
   void end_truncation(const Credentials& credentials);
+
+  // Range leases, in file_writer_leases.cc. Unleased changes can wait for other mounts' leases. So they
+  // follow all leased changes in the queue, and the answer to a recall waits for no other mount.
+  void set_lease_incarnation(uint64_t incarnation) { lease_incarnation_ = incarnation; }
+  bool has_unleased_changes() const;
+  bool has_open_leased_append() const { return open_append_ && open_lease_incarnation_ != 0; }
+  Task<> flush_leased_writes();
 
   void seal_buffers();
   // Waits until every earlier change is committed or has failed.
@@ -151,8 +158,6 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<size_t> wait_for_batch();
   Task<Status> commit_batch(size_t change_count);
   Task<Status> prepare_retry(size_t change_count, Error error);
-  // Removes from the first changes what later claims have replaced. Returns true if it removed any byte.
-  Task<Result<bool>> erase_superseded_bytes(size_t change_count);
   void record_reply(ChangeContentsReply reply);
   // The queue's requests must not wait for other mounts to drop their pages: that may wait for those mounts'
   // queues, which may be waiting for this mount.
@@ -169,6 +174,11 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // Returns nullopt if the receipts and replies since the start of `call` confirm all that it covers.
   std::optional<SaveCheck> plan_save_check(const Caller& caller, SyncCall call) const;
   Task<Status> confirm_commits(const Caller& caller, SyncCall call);
+
+  // Call it before a buffer is selected. It seals the open buffers if they have another lease than `source`.
+  void select_lease(WriteSource source);
+  // Replaces kDeferredCreateIncarnation by `incarnation`, which is zero if the create got no lease.
+  void record_create_lease(uint64_t incarnation);
 
   // Deferred creates, in file_writer_create.cc.
   void expedite_create();
@@ -244,6 +254,11 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Error last_failure_;
   // The discarded bytes of each caller that has not been given the error, by its id.
   absl::btree_multimap<uint64_t, UnreportedWrite> unreported_writes_;
+
+  uint64_t lease_incarnation_ = 0;
+  uint64_t open_lease_incarnation_ = 0;  // Of all open buffers.
+  uint64_t create_lease_incarnation_ = kDeferredCreateIncarnation;
+  Generation lease_generation_ = 0;  // For the next leased commit.
 
   bool is_committer_running_ = false;
   bool is_commit_in_flight_ = false;

@@ -19,8 +19,6 @@ struct FileWriter::Change {
   void record_caller(uint64_t caller_id, ByteRange range);
   // Returns the file offsets of the buffered bytes.
   RangeList get_file_ranges() const;
-  // Removes the bytes at the file offsets `file_ranges`. Returns true if it had any.
-  bool erase_ranges(const RangeList& file_ranges);
 
   uint64_t sequence = 0;
 
@@ -46,7 +44,7 @@ struct FileWriter::Change {
   WallTime write_time;                // For the commit.
   bool is_grouped_with_next = false;  // The same sync sealed the next change, so one commit takes both.
   bool is_closing = false;
-  bool is_claimed = true;  // Each write to `buffer` was a WriteSource::kClaimedCall.
+  uint64_t lease_incarnation = 0;  // For CommitWriteRequest.
   int attempt_count = 0;
 
   TimePoint store_time;  // When the store of `stored_chunks` began.

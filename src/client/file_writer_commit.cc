@@ -121,6 +121,7 @@ Task<size_t> FileWriter::wait_for_batch() {
     const Change& change = *queue_[change_count];
     if (change_count > 0) {
       if (!change.chunk_index || chunk_indexes.contains(*change.chunk_index)) break;
+      if (change.lease_incarnation != queue_.front()->lease_incarnation) break;
       if (!change.stored_chunks && !queue_[change_count - 1]->is_grouped_with_next) break;
     }
     while (!change.stored_chunks) co_await work_available_.wait();
@@ -141,8 +142,8 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
   const Change& first_change = *queue_.front();
   CommitWriteRequest request{.header = make_header(first_change.credentials), .inode_id = inode_id_};
   if (first_change.is_append()) request.write.assumed_append_offset = first_change.base_offset;
-  // The claims of a deferred create that opened another file were for its reserved id.
-  request.is_claimed = inode_id_ == initial_inode_id_;
+  request.lease_incarnation = first_change.lease_incarnation;
+  request.lease_generation = lease_generation_;
   StoredChunks chunks;
   absl::btree_set<SessionFence> lock_fences;
   for (size_t index = 0; index < change_count; ++index) {
@@ -152,7 +153,6 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
     // The set-id bits stay only if root wrote all the bytes.
     if (request.header.credentials.user_id == 0) request.header.credentials = change.credentials;
     request.is_closing |= change.is_closing;
-    request.is_claimed &= change.is_claimed;
     request.write_time = change.write_time;
     sent_sequence_ = std::max(sent_sequence_, change.sequence);
     lock_fences.insert(change.lock_fences.begin(), change.lock_fences.end());
@@ -164,6 +164,7 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
   auto reply = co_await context_.write_path.commit(std::move(request), std::move(chunks));
   Status status;
   if (reply) {
+    if (first_change.lease_incarnation != 0) lease_generation_ = reply->attributes.data_generation;
     // The shard may have moved an append.
     if (first_change.is_append())
       queue_.front()->base_offset = reply->attributes.size - first_change.buffer.get_byte_count();
@@ -187,10 +188,6 @@ Task<Status> FileWriter::prepare_retry(size_t change_count, Error error) {
   Change& first_change = *queue_.front();
   const bool is_outcome_unknown = error.code == ErrorCode::kSessionExpired;
   if (!should_store_again(error.code)) co_return error;
-  if (error.code == ErrorCode::kConflict) {
-    RIDGE_CO_ASSIGN(const bool has_erased_bytes, co_await erase_superseded_bytes(change_count));
-    if (has_erased_bytes) first_change.attempt_count = 0;
-  }
   const int max_attempt_count = first_change.is_append() ? kMaxAppendAttemptCount : kMaxCommitAttemptCount;
   if (++first_change.attempt_count >= max_attempt_count) co_return error;
 
@@ -207,48 +204,8 @@ Task<Status> FileWriter::prepare_retry(size_t change_count, Error error) {
     layout_ = std::make_shared<FileLayout>(std::move(*current.layout));
     if (first_change.is_append()) first_change.base_offset = attributes_.size;
   }
-  for (auto entry = queue_.begin(); change_count > 0; --change_count) {
-    Change& change = **entry;
-    if (change.buffer.get_byte_count() > 0) {
-      start_storing(change);
-      ++entry;
-      continue;
-    }
-    if (change.is_closing)
-      context_.retry_tasks.spawn(resend_truncation_end(shared_from_this(), change.credentials));
-    entry = queue_.erase(entry);
-  }
+  for (size_t index = 0; index < change_count; ++index) start_storing(*queue_[index]);
   co_return {};
-}
-
-Task<Result<bool>> FileWriter::erase_superseded_bytes(size_t change_count) {
-  if (!queue_.front()->is_claimed || inode_id_ != initial_inode_id_) co_return false;
-  const ClaimRangeRequest request{.inode_id = inode_id_, .kind = ClaimKind::kListSuperseded};
-  RIDGE_CO_ASSIGN(const ClaimRangeReply reply,
-                  co_await context_.caller.call_read(get_shard_id(inode_id_), request));
-  // The other changes may have been claimed after the reply.
-  bool has_erased_bytes = false;
-  for (size_t index = 0; index < change_count; ++index)
-    has_erased_bytes |= queue_[index]->is_claimed && queue_[index]->erase_ranges(reply.superseded_ranges);
-  if (has_erased_bytes && context_.discard_handler) context_.discard_handler(inode_id_);
-  co_return has_erased_bytes;
-}
-
-bool FileWriter::Change::erase_ranges(const RangeList& file_ranges) {
-  const RangeList erased_ranges = intersect_ranges(get_file_ranges(), file_ranges);
-  if (erased_ranges.empty()) return false;
-  if (subtract_ranges(get_file_ranges(), erased_ranges).size() > kMaxLayerRangeCount) {
-    is_claimed = false;  // The rest would not fit in a layer, so the whole buffer is saved.
-    return false;
-  }
-  for (const ByteRange range : erased_ranges)
-    buffer.erase_range({range.begin - base_offset, range.end - base_offset});
-  const RangeList remaining_ranges = buffer.get_ranges();
-  for (const auto& [caller_id, caller_range] : std::exchange(caller_ranges, {})) {
-    for (const ByteRange range : intersect_ranges(remaining_ranges, {caller_range}))
-      caller_ranges.emplace_back(caller_id, range);
-  }
-  return true;
 }
 
 void FileWriter::record_reply(ChangeContentsReply reply) {

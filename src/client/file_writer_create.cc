@@ -41,6 +41,7 @@ Task<> FileWriter::send_deferred_create() {
     // The create has taken an open reference.
     context_.caller.remove_open_reference(initial_inode_id_);
     record_reply({reply->attributes, std::move(*reply->layout)});
+    record_create_lease(reply->lease_incarnation);
   } else {
     // An empty write by each handle carries the error.
     Change& change = *queue_.emplace_back(std::make_unique<Change>());
@@ -80,6 +81,7 @@ Task<Result<InodeReply>> FileWriter::open_by_name() {
   RIDGE_RECORD_BRANCH("deferred create became an open");
   CreateRequest request = *deferred_create_;
   request.reserved_id = {};
+  request.should_lease_whole_file = false;  // The mount knows the file by its reserved id.
   request.create_mode =
       RIDGE_IS_BUG_PLANTED("late-create-replaces-file") ? CreateMode::kReplace : CreateMode::kOpenExisting;
   RIDGE_CO_ASSIGN(InodeReply reply, co_await context_.names.create(std::move(request), /*is_deferred=*/true));

@@ -234,13 +234,19 @@ Task<Status> OpenFile::write(uint64_t offset, ByteChain data, WriteSource source
   co_return {};
 }
 
-Task<Status> OpenFile::append(ByteChain data) {
+Task<Status> OpenFile::append(ByteChain data, WriteSource source) {
   RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
   RIDGE_CO_TRY(check_append_size(data.size()));
-  const Status status = co_await handle_->writer->append(handle_->caller, std::move(data));
+  const Status status = co_await handle_->writer->append(handle_->caller, std::move(data), source);
   if (!status) co_return co_await handle_->describe_error(status.error());
   co_return {};
 }
+
+void OpenFile::set_lease_incarnation(uint64_t incarnation) {
+  handle_->writer->set_lease_incarnation(incarnation);
+}
+
+bool OpenFile::has_unleased_changes() const { return handle_->writer->has_unleased_changes(); }
 
 Task<Status> OpenFile::truncate_on_open() {
   RIDGE_CO_TRY(handle_->require_access(kWriteAccess));

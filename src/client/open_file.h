@@ -10,10 +10,13 @@ namespace ridge {
 enum class SeekTarget : uint8_t { kData, kHole };
 
 enum class WriteSource : uint8_t {
-  kCall,         // The application gets the result.
-  kClaimedCall,  // The same under a write claim, so the save of a later claim supersedes the bytes.
-  kMapping,      // The kernel writes back a mapped page, so an earlier failed save does not refuse the bytes.
+  kCall,        // The application gets the result.
+  kLeasedCall,  // The same under the range lease of OpenFile::set_lease_incarnation().
+  kMapping,     // The kernel writes back a mapped page, so an earlier failed save does not refuse the bytes.
 };
+
+// Stands for the incarnation of the range lease that a deferred create will get.
+inline constexpr uint64_t kDeferredCreateIncarnation = UINT64_MAX;
 
 // These return kTooLarge past kMaxFileSize and kMaxAppendSize.
 Status check_file_range(uint64_t offset, uint64_t size);
@@ -85,7 +88,11 @@ class OpenFile {
   // committed, so they should not pin a much larger allocation. Smaller ones are copied before it returns.
   Task<Status> write(uint64_t offset, ByteChain data, WriteSource source = WriteSource::kCall);
   // Adds `data` in one piece at the offset that is the end of the file when it is committed.
-  Task<Status> append(ByteChain data);
+  Task<Status> append(ByteChain data, WriteSource source = WriteSource::kCall);
+  // Sets CommitWriteRequest::lease_incarnation for later bytes with WriteSource::kLeasedCall.
+  void set_lease_incarnation(uint64_t incarnation);
+  // True while a change without a range lease is not committed. Later bytes then count as unleased too.
+  bool has_unleased_changes() const;
   // These two are ordered after the buffered writes, and are durable when they return.
   Task<Status> truncate(uint64_t size);
   Task<Status> punch_hole(ByteRange range);

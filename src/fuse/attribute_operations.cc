@@ -74,6 +74,7 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   MountContext& context = request.get_context();
   const pid_t thread_id = request.get_thread_id();
   context.rename_races.record_getattr(thread_id);
+  if (is_inode_locked) context.refresher.handle_locked_getattr(thread_id);
   if (const std::optional<Attributes> placeholder =
           make_placeholder_attributes(context, inode_id, thread_id)) {
     const struct stat status = to_stat(*placeholder);
@@ -159,12 +160,7 @@ Task<Status> handle_truncate(Request& request, InodeId inode_id, uint64_t handle
       request.is_from_root() && lacks_set_id_capability(request.get_thread_id());
   RIDGE_CO_ASSIGN(const bool may_be_rollback,
                   co_await may_be_write_rollback(request, inode_id, handle_id, *change.size));
-  if (!may_be_rollback) {
-    const auto lock_tracking = context.page_cache.track_locked_request(inode_id);
-    RIDGE_CO_TRY(co_await request.run_until_abandoned(
-        context.page_cache.get_write_claims().prepare_truncation(inode_id, *change.size)));
-    co_return co_await handle_setattr(request, inode_id, change);
-  }
+  if (!may_be_rollback) co_return co_await handle_setattr(request, inode_id, change);
   ForcedSizeTracker::Scope reply_scope(context.page_cache.get_forced_sizes(), inode_id);
   RIDGE_CO_ASSIGN(const Attributes attributes,
                   co_await fetch_attributes(request, inode_id, /*is_inode_locked=*/true));

@@ -21,15 +21,8 @@ std::shared_ptr<FileHandle> get_handle(const Request& request, uint64_t handle_i
   return request.get_context().files.get(handle_id);
 }
 
-WriteClaims& get_write_claims(const Request& request) {
-  return request.get_context().page_cache.get_write_claims();
-}
-
-Task<Status> claim_and_write(const Request& request, FileHandle& handle, uint64_t offset, ByteChain data) {
-  const ByteRange range{offset, offset + data.size()};
-  return get_write_claims(request).run_write(
-      handle.leased_inode_id, range,
-      std::bind_front(&OpenFile::write, &handle.file, offset, std::move(data)));
+RangeLeases& get_range_leases(const Request& request) {
+  return request.get_context().page_cache.get_range_leases();
 }
 
 // The reply must follow PageCache::read_pages() without a suspension, so the check of the fences precedes it.
@@ -62,7 +55,7 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
     co_await record_page_read(request, *handle);
   } else {
     request.mark_as_direct_read();
-    RIDGE_CO_TRY(co_await get_write_claims(request).wait_for_other_writes(handle->leased_inode_id,
+    RIDGE_CO_TRY(co_await get_range_leases(request).wait_for_other_writes(handle->leased_inode_id,
                                                                           {offset, offset + size}));
   }
   auto read = info.lock_owner != 0 ? handle->file.read(offset, size)
@@ -169,13 +162,11 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, bool i
   MountContext& context = request.get_context();
   const InodeId inode_id = handle.leased_inode_id;
   const ByteRange range{offset, offset + data.size()};
-  if (is_append) {
-    RIDGE_CO_TRY(co_await request.run_until_abandoned(
-        get_write_claims(request).wait_for_other_writes(inode_id, kWholeFile)));
-  }
+  RangeLeases& leases = get_range_leases(request);
   // For an append the kernel's offset is only the size that this host saw last.
-  auto change = request.run_until_abandoned(is_append ? handle.file.append(data)
-                                                      : claim_and_write(request, handle, offset, data));
+  auto change =
+      request.run_until_abandoned(is_append ? leases.append_bytes(inode_id, handle.file, data)
+                                            : leases.write_bytes(inode_id, handle.file, offset, data));
   const uint64_t old_size = handle.file.get_cached_attributes().size;
   const ByteRange changed_range = is_append ? ByteRange{old_size, old_size + data.size()} : range;
   RIDGE_CO_TRY(
@@ -290,7 +281,7 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
   request.get_context().refresher.record_resize(destination_handle->file.get_inode_id());
   RIDGE_CO_TRY(co_await prepare_change(request, destination_handle->file));
   size = std::min(size, kMaxCopySize);
-  RIDGE_CO_TRY(co_await get_write_claims(request).wait_for_other_writes(
+  RIDGE_CO_TRY(co_await get_range_leases(request).wait_for_other_writes(
       source_handle->leased_inode_id, {source_offset, source_offset + size}));
   RIDGE_CO_ASSIGN(ByteChain data, co_await source_handle->file.read(source_offset, size + 1));
   if (data.size() > size) {
@@ -313,7 +304,8 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
   if (!data.empty()) {
     auto change = page_cache.run_write(
         destination_handle->leased_inode_id, range,
-        request.run_until_abandoned(claim_and_write(request, *destination_handle, destination_offset, data)));
+        request.run_until_abandoned(get_range_leases(request).write_bytes(
+            destination_handle->leased_inode_id, destination_handle->file, destination_offset, data)));
     RIDGE_CO_TRY(co_await report_save(request, *destination_handle, std::move(change)));
   }
   if (destination_handle->is_synchronous) {
@@ -444,8 +436,6 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
   request.get_context().refresher.record_resize(handle->file.get_inode_id());
   RIDGE_CO_TRY(co_await prepare_change(request, handle->file));
   if ((mode & ~FALLOC_FL_KEEP_SIZE) != 0) {
-    RIDGE_CO_TRY(co_await request.run_until_abandoned(
-        get_write_claims(request).wait_for_other_writes(handle->leased_inode_id, range)));
     RIDGE_CO_TRY(co_await request.get_context().page_cache.run_punch(
         handle->leased_inode_id, range, request.run_until_abandoned(handle->file.punch_hole(range))));
   }

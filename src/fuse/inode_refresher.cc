@@ -18,6 +18,7 @@ constexpr uint64_t kMaxTimeOffsetNs = 999'999;
 // a write is delayed for longer than the minimum only if the refresh has proved to be slow.
 constexpr Duration kMinWriteDelay = 100ms;
 constexpr Duration kMaxWriteDelay = 2s;
+constexpr Duration kAppendPollInterval = 10ms;
 constexpr Duration kRecentResizeTime = 10s;
 constexpr Duration kResizeTimeout = 10s;
 constexpr Duration kStatRefreshTimeout = 10s;
@@ -258,11 +259,34 @@ Task<Result<uint64_t>> InodeRefresher::read_locked_size(InodeId inode_id) {
   co_return size->get_value();
 }
 
-Task<Result<uint64_t>> InodeRefresher::seek_file(InodeId inode_id) {
+Task<> InodeRefresher::run_between_appends(InodeId inode_id, std::function<void()> action) {
+  const auto finished = std::make_shared<Event>();
+  const auto finish = [finished, action = std::move(action)] {
+    if (!finished->is_set()) action();
+    finished->set();
+  };
+  if (client_.has_open_leased_append(inode_id)) {
+    const auto size = SharedResult<Result<uint64_t>>::start_task(tasks_, seek_file(inode_id, finish));
+    // A call that seals the append, such as fsync(2), can keep the lock while it waits for the recalling
+    // client.
+    while (!size->has_value() && client_.has_open_leased_append(inode_id) &&
+           !co_await finished->wait_until(get_time() + kAppendPollInterval)) {
+    }
+  }
+  finish();
+}
+
+void InodeRefresher::handle_locked_getattr(pid_t thread_id) {
+  if (const Attempt* attempt = find_attempt(thread_id); attempt != nullptr && attempt->locked_action)
+    attempt->locked_action();
+}
+
+Task<Result<uint64_t>> InodeRefresher::seek_file(InodeId inode_id, std::function<void()> locked_action) {
   const Semaphore::Permit permit = co_await stat_permits_.acquire();
   const std::string name = generate_secret_name();
   const auto attempt = attempts_[name] =
       std::make_shared<Attempt>(inode_id, /*is_drop=*/true, /*should_keep_pages=*/true);
+  attempt->locked_action = std::move(locked_action);
   const Result<CachedAttributes> result =
       co_await threads_.run(std::bind_front(access_path, make_path(name), Access::kSeek, attempt->thread_id));
   attempts_.erase(name);

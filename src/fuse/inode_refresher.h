@@ -78,6 +78,11 @@ class InodeRefresher {
   Task<Result<uint64_t>> read_locked_size(InodeId inode_id);
   // Returns true once a helper thread has had that lock, or false if it cannot reach it.
   Task<bool> wait_for_inode_lock(InodeId inode_id);
+  // WriteBuffers::run_between_appends(). The kernel splits a long writev(2), and holds the inode's lock for
+  // all parts.
+  Task<> run_between_appends(InodeId inode_id, std::function<void()> action);
+  // Call it for the getattr of a thread that has the inode's lock.
+  void handle_locked_getattr(pid_t thread_id);
   // Returns the kernel's cached size without changing it.
   Task<Result<uint64_t>> read_kernel_size(InodeId inode_id);
   // A caller that a refresh may be waiting for must not pass the refresher's `threads`.
@@ -149,6 +154,7 @@ class InodeRefresher {
     std::shared_ptr<std::atomic<pid_t>> thread_id = std::make_shared<std::atomic<pid_t>>(kNoThreadId);
     std::optional<Result<Attributes>> reply;  // The last one.
     bool has_other_size = false;              // Another reply has followed `reply`, with a different size.
+    std::function<void()> locked_action;
   };
 
   struct Resize {
@@ -160,7 +166,7 @@ class InodeRefresher {
   Task<Status> run_refresh(InodeId inode_id, bool should_wait_for_resize);
   Task<> refresh_with_permit(InodeId inode_id);
   Task<bool> open_file(InodeId inode_id, Access access);
-  Task<Result<uint64_t>> seek_file(InodeId inode_id);
+  Task<Result<uint64_t>> seek_file(InodeId inode_id, std::function<void()> locked_action = nullptr);
   Attempt* find_attempt(pid_t thread_id) const;
   std::string make_path(const std::string& name) const {
     return mount_point_ + "/" + directory_name_ + "/" + name;

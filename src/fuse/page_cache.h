@@ -42,7 +42,7 @@ class PageCache final : private ExternalCache {
   const absl::btree_set<InodeId>& get_mapped_inode_ids() const { return mapped_inode_ids_; }
 
   ForcedSizeTracker& get_forced_sizes() { return forced_sizes_; }
-  WriteClaims& get_write_claims() { return leases_.get_write_claims(); }
+  RangeLeases& get_range_leases() { return leases_.get_range_leases(); }
 
   // False if an open must drop the file's pages, because they may be from before its lease.
   bool may_keep_pages(InodeId inode_id) const;
@@ -85,7 +85,10 @@ class PageCache final : private ExternalCache {
   // Returns once no page lacks a save that has returned, even right after a pause of the mount.
   Task<> drop_outdated_pages(InodeId inode_id);
   Task<> refresh_size(InodeId inode_id) override;
-  Task<> save_writes(InodeId inode_id) override { return client_.flush_file(inode_id); }
+  Task<> flush_leased_writes(InodeId inode_id) override { return client_.flush_leased_writes(inode_id); }
+  Task<> run_between_appends(InodeId inode_id, std::function<void()> action) override {
+    return refresher_.run_between_appends(inode_id, std::move(action));
+  }
   // Returns once the kernel has passed the earlier stores into shared mappings to the mount.
   Task<> write_back_pages(InodeId inode_id);
   Task<> write_back_all_pages();

@@ -81,6 +81,7 @@ std::shared_ptr<LeaseTable::Holder> LeaseTable::add_holder(HolderKey key, bool i
     ++holder_counts_[key.second];
   user_holder_count_ += size_t{is_user_key};
   const auto holder = std::make_shared<Holder>(generate_secret_id(), key.first);
+  holder->key_id = key.second;
   holder->is_user_key = is_user_key;
   return holders_[key] = holders_by_id_[holder->id] = holder;
 }
@@ -280,9 +281,10 @@ Task<Result<PollRecallsReply>> LeaseTable::poll_recalls(const Identity& /*identi
   const auto entry = holders_by_id_.find(request.holder_id);
   if (entry == holders_by_id_.end()) co_return make_unknown_holder_error();
   const std::shared_ptr<Holder> holder = entry->second;
-  if (request.unfinished_recalls.size() > kMaxLeaseCount ||
-      !std::ranges::is_sorted(request.unfinished_recalls)) {
-    co_return make_error(ErrorCode::kInvalidArgument, "unfinished_recalls is not a sorted list of at most {}",
+  for (const auto* recalls : {&request.unfinished_recalls, &request.unfinished_range_recalls}) {
+    if (recalls->size() <= kMaxLeaseCount && std::ranges::is_sorted(*recalls)) continue;
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "unfinished_recalls or unfinished_range_recalls is not a sorted list of at most {}",
                          kMaxLeaseCount);
   }
   const uint64_t sequence = request.acknowledged_sequence;
@@ -293,6 +295,7 @@ Task<Result<PollRecallsReply>> LeaseTable::poll_recalls(const Identity& /*identi
   if (request.request_number > holder->request_number) {
     holder->request_number = request.request_number;
     holder->unfinished_recalls = std::move(request.unfinished_recalls);
+    finish_range_recalls(*holder, request);
   }
   for (; holder->acknowledged_sequence < sequence; ++holder->acknowledged_sequence) {
     holder->recalled_keys.pop_front();
@@ -347,7 +350,7 @@ Task<> LeaseTable::maintain_record() {
 }
 
 void LeaseTable::expire_leases() {
-  write_claims_.remove_closed_writers(opens_);
+  range_leases_.remove_closed_writers(opens_);
   const TimePoint now = get_time();
   for (auto state = keys_.begin(); state != keys_.end();) {
     auto& leases = state->second.leases;
@@ -367,7 +370,10 @@ void LeaseTable::expire_leases() {
     Holder& holder = *entry.second;
     const TimePoint stored_until = holder.contents_valid_until +
                                    (holder.id == 0 ? 0 : kIdleContentHolderPeriodCount) * get_wait_period();
-    if (now < stored_until) return false;
+    // The recall of a range lease needs the holder, and the next leader needs its record.
+    if (now < stored_until || unreclaimed_keys_.contains(entry.first) ||
+        (holder.has_range_leases && range_leases_.has_session(holder.session_id)))
+      return false;
     if (holder.is_stored) erase_content_holder(*BackgroundTransaction(leadership_), entry.first, holder);
     // An earlier removal would look like a failover to the client, which would then renew its leases.
     if (now - kLeaseLifetimePeriodCount * get_wait_period() >= std::max(holder.valid_until, stored_until))

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
@@ -10,8 +11,8 @@
 #include <memory>
 
 #include "meta/open_table.h"
+#include "meta/range_lease_table.h"
 #include "meta/shard_options.h"
-#include "meta/write_claim_table.h"
 #include "protocol/lease_messages.h"
 #include "replica/transaction.h"
 #include "runtime/task_group.h"
@@ -30,7 +31,9 @@ struct RequestContext;
 // to the next leader wait for one validity period.
 //
 // A holder's content leases cover its session's files in the OpenTable. Such a holder is stored, and the next
-// leader treats all files as covered until the holder has opened its files again.
+// leader treats all files as covered until the holder has opened its files again. Each file that the holder's
+// session has open also counts as leased whole, until it has reclaimed its range leases or the session has
+// ended.
 class LeaseTable {
  public:
   // What the reply to a request waits for.
@@ -75,14 +78,26 @@ class LeaseTable {
   // These two concern the recalled content leases of the sessions other than `writer_id`.
   bool is_invalidation_pending(InodeId inode_id, SessionId writer_id) const;
   Task<> wait_for_invalidation(InodeId inode_id, SessionId writer_id);
-  // Its recalls count as invalidations of the file.
-  ClaimRangeReply claim_range(SessionId session_id, const ClaimRangeRequest& request);
-  // Call it once those have ended, without a suspension before `reply` is sent.
-  void finish_claim(SessionId session_id, const ClaimRangeRequest& request, ClaimRangeReply& reply);
-  WriteClaimTable& get_write_claims() { return write_claims_; }
 
-  // Runs when a recalled exclusive lease has ended.
-  void set_exclusive_release_hook(std::function<void()> hook) { exclusive_release_hook_ = std::move(hook); }
+  // Runs when a recalled exclusive lease or range lease has ended.
+  void set_release_hook(std::function<void()> hook) { release_hook_ = std::move(hook); }
+
+  // Returns false if the session can get no range lease on the file.
+  bool add_range_writer(const RequestContext& context, InodeId inode_id, uint64_t open_number);
+  // RangeLeaseTable::recall_leases(), which also considers the leases of earlier terms.
+  SessionId recall_range_leases(RequestContext& context, InodeId inode_id, ByteRange range,
+                                bool is_for_lease);
+  void add_range_lease(InodeId inode_id, SessionId session_id, ByteRange range) {
+    range_leases_.add_lease(inode_id, session_id, range);
+  }
+  // Leases all of the file to its writer `session_id`, unless another session may write to it.
+  bool grant_whole_file(InodeId inode_id, SessionId session_id);
+  void release_range_leases(InodeId inode_id, SessionId session_id, uint64_t open_number);
+  // Call it when the session ends.
+  void end_range_leases(SessionId session_id);
+  // Call it at the start of the term, for the stored holders that have outlasted their sessions.
+  void remove_expired_sessions(absl::FunctionRef<bool(SessionId)> is_alive);
+
   // Adds LeaseKind::kExclusive to the name set that the request has just leased, unless that conflicts.
   bool grant_exclusive_lease(InodeId directory_id);
   // Returns true until the directory's exclusive lease has ended. If `is_for_one_name`, it ignores the lease
@@ -108,6 +123,7 @@ class LeaseTable {
     uint64_t id = 0;  // Zero once it is removed.
     SessionId session_id{};
     TimePoint valid_until;
+    uint64_t key_id = 0;
     uint64_t change_epoch = 0;  // The highest of any request that was granted a lease.
     uint64_t acknowledged_sequence = 0;
     std::deque<LeaseKey> recalled_keys;  // Not acknowledged yet.
@@ -116,6 +132,7 @@ class LeaseTable {
 
     bool has_content_leases = false;
     bool is_stored = false;
+    bool has_range_leases = false;  // Once set, it stays.
     TimePoint contents_valid_until = TimePoint::min();
     std::vector<ContentRecall> unfinished_recalls;  // Of the latest PollRecallsRequest.
     uint64_t request_number = 0;
@@ -170,15 +187,24 @@ class LeaseTable {
   void load_content_holders(Transaction& transaction);
   void extend_content_validity(Transaction& transaction, HolderKey key, Holder& holder);
   static void erase_content_holder(Transaction& transaction, HolderKey key, Holder& holder);
-  void recall_contents(SessionId session_id, InodeId inode_id, LeaseKind kind = LeaseKind::kContents);
+  void recall_contents(SessionId session_id, InodeId inode_id);
   std::vector<Invalidation> list_pending_invalidations(InodeId inode_id, SessionId writer_id) const;
   Task<> end_exclusive_lease(Invalidation invalidation);
+  // `unfinished_recalls` is one of the lists of a PollRecallsRequest.
+  static bool is_recall_finished(ContentRecall recall, uint64_t acknowledged_sequence,
+                                 const std::vector<ContentRecall>& unfinished_recalls);
+
+  uint64_t send_range_recall(SessionId session_id, InodeId inode_id);
+  // Returns a session other than `session_id` that may have a range lease of an earlier term on the file, or
+  // zero.
+  SessionId find_unreclaimed_session(InodeId inode_id, SessionId session_id) const;
+  void finish_range_recalls(const Holder& holder, const PollRecallsRequest& request);
 
   Leadership& leadership_;
   const ShardOptions& options_;
   const OpenTable& opens_;
   InodeReleaseHook inode_release_hook_;
-  std::function<void()> exclusive_release_hook_;
+  std::function<void()> release_hook_;
 
   absl::btree_map<HolderKey, std::shared_ptr<Holder>> holders_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Holder>> holders_by_id_;
@@ -205,7 +231,9 @@ class LeaseTable {
   // The last one of each file and holder. Those of kAllFiles apply to every file.
   absl::btree_map<std::pair<InodeId, HolderKey>, Invalidation> invalidations_;
   absl::flat_hash_map<InodeId, ExclusiveLease> exclusive_leases_;
-  WriteClaimTable write_claims_;
+  RangeLeaseTable range_leases_{std::bind_front(&LeaseTable::send_range_recall, this)};
+  absl::btree_set<HolderKey>
+      unreclaimed_keys_;  // The stored holders that have not reclaimed their range leases.
 
   // Of the present request.
   const RequestHeader* header_ = nullptr;  // Null outside a request.

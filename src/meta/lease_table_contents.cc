@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/simulation_hooks.h"
-#include "layout/file_layout.h"
 #include "meta/lease_table.h"
 #include "meta/records.h"
 
@@ -21,13 +20,18 @@ std::string make_holder_key(std::pair<SessionId, uint64_t> key) {
 
 }  // namespace
 
-bool LeaseTable::Invalidation::is_acknowledged() const {
-  const auto is_unfinished = [this](InodeId inode_id) {
-    const auto first = std::ranges::lower_bound(holder->unfinished_recalls, ContentRecall{inode_id});
-    return first != holder->unfinished_recalls.end() && *first <= ContentRecall{inode_id, recall.sequence};
+bool LeaseTable::is_recall_finished(ContentRecall recall, uint64_t acknowledged_sequence,
+                                    const std::vector<ContentRecall>& unfinished_recalls) {
+  const auto is_unfinished = [&](InodeId inode_id) {
+    const auto first = std::ranges::lower_bound(unfinished_recalls, ContentRecall{inode_id});
+    return first != unfinished_recalls.end() && *first <= ContentRecall{inode_id, recall.sequence};
   };
-  return holder->acknowledged_sequence >= recall.sequence && !is_unfinished(recall.inode_id) &&
+  return acknowledged_sequence >= recall.sequence && !is_unfinished(recall.inode_id) &&
          !is_unfinished(kAllFiles);
+}
+
+bool LeaseTable::Invalidation::is_acknowledged() const {
+  return is_recall_finished(recall, holder->acknowledged_sequence, holder->unfinished_recalls);
 }
 
 TimePoint LeaseTable::Invalidation::get_end_time() const {
@@ -53,6 +57,7 @@ void LeaseTable::load_content_holders(Transaction& transaction) {
     holder->contents_valid_until = get_time() + record.wait_period;
     // A client that gets a new holder id acts as if kAllFiles had been recalled.
     holder->unfinished_recalls = {{kAllFiles}};
+    unreclaimed_keys_.insert(key);
     if (!RIDGE_IS_BUG_PLANTED("content-leases-lost-in-failover"))
       invalidations_[{kAllFiles, key}] = {holder, {kAllFiles}, holder->contents_valid_until};
   });
@@ -76,13 +81,13 @@ void LeaseTable::erase_content_holder(Transaction& transaction, HolderKey key, H
   if (std::exchange(holder.is_stored, false)) transaction.erase(make_holder_key(key));
 }
 
-void LeaseTable::recall_contents(SessionId session_id, InodeId inode_id, LeaseKind kind) {
+void LeaseTable::recall_contents(SessionId session_id, InodeId inode_id) {
   for (auto entry = holders_.lower_bound({session_id, 0});
        entry != holders_.end() && entry->first.first == session_id; ++entry) {
     const auto& [key, holder] = *entry;
     if (!holder->has_content_leases) continue;
     RIDGE_RECORD_BRANCH("content lease recalled");
-    send_recall(*holder, {inode_id, kind});
+    send_recall(*holder, {inode_id, LeaseKind::kContents});
     // A later renewal does not move the deadline, because the client processes the recall first.
     // A recall of kAllFiles gets no extension, because it delays all saves on the shard.
     invalidations_[{inode_id, key}] = {holder,
@@ -99,50 +104,6 @@ void LeaseTable::recall_content_leases(InodeId inode_id) {
     if (header_ == nullptr || session_id != header_->session_id) recall_contents(session_id, inode_id);
   }
   if (header_ != nullptr && !invalidations_.empty()) invalidated_inode_ids_.push_back(inode_id);
-}
-
-ClaimRangeReply LeaseTable::claim_range(SessionId session_id, const ClaimRangeRequest& request) {
-  const InodeId inode_id = request.inode_id;
-  if (request.kind == ClaimKind::kRelease) {
-    write_claims_.remove_writer(inode_id, session_id, request.open_number);
-    return {};
-  }
-  if (request.kind == ClaimKind::kListSuperseded)
-    return {.superseded_ranges = write_claims_.list_superseded_ranges(inode_id, session_id)};
-  const bool is_write = request.kind != ClaimKind::kAccess;
-  bool is_only_writer = false;
-  if (is_write || request.open_number != 0) {
-    if (!opens_.has_open(inode_id, session_id)) return {};
-    is_only_writer = write_claims_.add_writer(inode_id, session_id, request.open_number);
-  }
-  const ByteRange range = is_only_writer ? ByteRange{0, kMaxFileSize} : request.range;
-  for (const SessionId recalled_id :
-       write_claims_.claim_range(inode_id, session_id, range, is_write || is_only_writer))
-    recall_contents(recalled_id, inode_id, LeaseKind::kWrites);
-  // The other writers may not have reclaimed the file yet.
-  return {.is_granted = true, .has_whole_file = is_only_writer && request.kind != ClaimKind::kReclaim};
-}
-
-void LeaseTable::finish_claim(SessionId session_id, const ClaimRangeRequest& request,
-                              ClaimRangeReply& reply) {
-  const TimePoint now = get_time();
-  const auto is_silent = [&](SessionId writer_id) {
-    for (auto entry = holders_.lower_bound({writer_id, 0});
-         entry != holders_.end() && entry->first.first == writer_id; ++entry) {
-      // A renewal that arrives after a recall outlasts the wait for that recall.
-      const auto recall = invalidations_.find({request.inode_id, entry->first});
-      const bool has_recall_expired =
-          recall != invalidations_.end() && !recall->second.is_pending() && !recall->second.is_acknowledged();
-      if (now < entry->second->contents_valid_until && !has_recall_expired) return false;
-    }
-    return true;
-  };
-  write_claims_.record_reply(request.inode_id, session_id, request.range, request.kind == ClaimKind::kWrite,
-                             is_silent);
-  reply.has_whole_file &= !write_claims_.has_revocation(request.inode_id, session_id);
-  if (request.range.empty()) return;
-  reply.superseded_ranges =
-      intersect_ranges(write_claims_.list_superseded_ranges(request.inode_id, session_id), {request.range});
 }
 
 void LeaseTable::recall_session_content_leases(SessionId session_id) {

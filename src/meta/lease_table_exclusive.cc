@@ -54,7 +54,7 @@ Task<> LeaseTable::end_exclusive_lease(Invalidation invalidation) {
     co_await holder.changed.wait_until(invalidation.deadline);
   if (should_get_answer && is_held()) RIDGE_RECORD_BRANCH("silent exclusive lease holder waited out");
   exclusive_leases_.erase(invalidation.recall.inode_id);
-  exclusive_release_hook_();
+  release_hook_();
 }
 
 }  // namespace ridge

@@ -255,7 +255,12 @@ void SessionTable::end_session(Transaction& transaction, Session& session) {
   write_record(transaction, session);
   transaction.erase(make_key(KeyPrefix::kActiveSession, session_id));
   sessions_.erase(session_id);
+  last_ended_session_id_ = session_id;
   for (const auto& hook : end_hooks_) hook(transaction, session_id);
+}
+
+void SessionTable::wait_for_session_ends(Transaction& transaction) const {
+  if (last_ended_session_id_ != SessionId{}) transaction.get(make_session_key(last_ended_session_id_));
 }
 
 void SessionTable::flush_deferred_writes(Transaction& transaction) {

@@ -70,6 +70,8 @@ class SessionTable {
   void add_end_hook(std::function<void(Transaction&, SessionId)> hook) {
     end_hooks_.push_back(std::move(hook));
   }
+  // The result of `transaction` is revealed only once the earlier ends of sessions are committed.
+  void wait_for_session_ends(Transaction& transaction) const;
   uint64_t get_minimum_issue_time_s() const { return minimum_issue_time_s_; }
 
   void flush_deferred_writes(Transaction& transaction);
@@ -119,6 +121,7 @@ class SessionTable {
   uint32_t next_slot_index_;
   uint64_t journal_size_bytes_ = 0;  // Written since the ring wrapped around.
   uint64_t minimum_issue_time_s_ = 0;
+  SessionId last_ended_session_id_{};
   std::vector<std::function<void(Transaction&, SessionId)>> end_hooks_;
   Condition session_added_;
   TaskGroup tasks_;

@@ -5,6 +5,7 @@
 #include "meta/change_log/replay.h"
 #include "meta/files/restored_deletions.h"
 #include "meta/namespace/namespace.h"
+#include "meta/range_lease_service.h"
 #include "meta/session_table.h"
 
 namespace ridge {
@@ -34,7 +35,7 @@ class ShardService final : public LeaderService {
     service_.add_handler(&shard_.get_leases(), &LeaseTable::poll_recalls);
     service_.add_handler(&shard_.get_leases(), &LeaseTable::renew_leases);
     service_.add_handler(this, &ShardService::handle_wait_for_invalidation);
-    service_.add_handler(this, &ShardService::handle_claim_range);
+    service_.add_handler(this, &ShardService::handle_lease_range);
     leaders_[shard_.get_id()] = this;
     tasks_.spawn(handle_deferred_reports());
   }
@@ -113,27 +114,28 @@ class ShardService final : public LeaderService {
     co_return EmptyReply{};
   }
 
-  Task<Result<ClaimRangeReply>> handle_claim_range(const Identity& identity, ClaimRangeRequest request) {
-    LeaseTable& leases = shard_.get_leases();
-    const SessionId session_id = request.header.session_id;
-    const bool should_wait = request.kind == ClaimKind::kAccess || request.kind == ClaimKind::kWrite;
-    // A new leader knows the earlier claims once their holders have answered the recall of all files.
-    if (should_wait) co_await leases.wait_for_invalidation(kAllFiles, session_id);
-    const auto claim_range = [&](RequestContext& context) -> Result<ClaimRangeReply> {
-      if (request.open_number == 0) {
-        // This also makes a list of superseded ranges wait until their saves are durable.
-        RIDGE_ASSIGN(const Inode inode, shard_.get_inodes().load(context.transaction, request.inode_id));
-        if (request.kind != ClaimKind::kListSuperseded)
-          RIDGE_TRY(check_access(context.caller, inode, kWriteAccess));
+  Task<Result<LeaseRangeReply>> handle_lease_range(const Identity& identity, LeaseRangeRequest request) {
+    const InodeId inode_id = request.inode_id;
+    if (request.action == RangeLeaseAction::kRelease) {
+      const SessionTable::Session* session = shard_.get_sessions().find_active(request.header.session_id);
+      if (session != nullptr && session->key_id == identity.key_id)
+        shard_.get_leases().release_range_leases(inode_id, session->id, request.open_number);
+      co_return LeaseRangeReply{};
+    }
+    const auto lease = [&](RequestContext& context) -> Result<LeaseRangeReply> {
+      if (context.caller.is_user_key && context.caller.writable_inode_id != inode_id) {
+        RIDGE_ASSIGN(const Inode inode, shard_.get_inodes().load_file(context.transaction, inode_id));
+        RIDGE_TRY(check_content_access(context.caller, inode, kWriteAccess));
       }
-      return leases.claim_range(session_id, request);
+      // Its limit applies to new opens only.
+      if (const Status status = get_lifetime().register_session(context);
+          !status.has_error_code(ErrorCode::kBusy))
+        RIDGE_TRY(status);
+      if (shard_.get_opens().has_open(inode_id, context.session_id))
+        get_lifetime().record_lease(context, inode_id);
+      return lease_range(shard_, context, request);
     };
-    Result<ClaimRangeReply> reply =
-        co_await shard_.run_read<ClaimRangeReply>(identity, request.header, InodeId{}, claim_range);
-    if (should_wait && !request.range.empty())
-      co_await leases.wait_for_invalidation(request.inode_id, session_id);
-    if (should_wait && reply && reply->is_granted) leases.finish_claim(session_id, request, *reply);
-    co_return reply;
+    co_return co_await shard_.run_read<LeaseRangeReply>(identity, request.header, inode_id, lease);
   }
 
   Task<Result<GetMinimumIssueTimeReply>> handle_get_minimum_issue_time(

@@ -83,8 +83,10 @@ struct CommitWriteRequest {
   // another session's read of the file.
   std::optional<WallTime> write_time;
   std::optional<Link> required_link;  // For a put: kStaleHandle unless the inode still has this name.
-  // Each byte was written under a write claim. kConflict if another session has claimed and saved one since.
-  bool is_claimed = false;
+  // If not zero, each byte was written under a range lease of this incarnation of the session. If that has
+  // ended, the commit is kIo unless the file has `lease_generation` and no other session has it open.
+  uint64_t lease_incarnation = 0;
+  Generation lease_generation = 0;
 };
 
 // Sets the times of `file`, an inode or its attributes. Both change even if the writer's clock is behind.

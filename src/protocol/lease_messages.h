@@ -12,6 +12,9 @@
 // An exclusive lease lets its holder defer creates in a directory. A conflicting request runs only once the
 // holder has sent them, or has been silent for too long. No stored state depends on that wait: a late create
 // is checked like any other.
+//
+// A range lease lets a mount buffer writes. No conflicting request runs until the holder has committed them,
+// or its session has ended.
 
 #include <optional>
 #include <vector>
@@ -42,7 +45,7 @@ enum class LeaseKind : uint8_t {
   kContents,      // No other session changes the contents of a file that the session has open.
   kExclusive,     // No other session reads or changes the directory's names, and nobody lists, changes or
                   // removes it.
-  kWrites,        // Only in a recall: the session saves the file's buffered writes, and loses its claims.
+  kRanges,  // Only in a recall: the session commits the file's leased writes, and loses its range leases.
 };
 
 // For a directory it covers the partition on the granting shard.
@@ -70,7 +73,7 @@ struct PollRecallsReply {
   std::vector<LeaseKey> keys;  // The recalls that follow `acknowledged_sequence`, in order.
 };
 
-// A recall of LeaseKind::kContents or kExclusive. Recalls are numbered from 1 for each holder.
+// A recall of LeaseKind::kContents, kExclusive or kRanges. Recalls are numbered from 1 for each holder.
 struct ContentRecall {
   InodeId inode_id{};
   uint64_t sequence = 0;
@@ -89,6 +92,10 @@ struct PollRecallsRequest {
   uint64_t acknowledged_sequence = 0;
   // The acknowledged recalls that have not taken effect yet: the first one of each file, sorted.
   std::vector<ContentRecall> unfinished_recalls;
+  // The same for LeaseKind::kRanges. It has kAllFiles until the client has reclaimed its range leases. The
+  // list is separate because the end of a content lease can wait for a commit, which can wait for a range
+  // lease.
+  std::vector<ContentRecall> unfinished_range_recalls;
   uint64_t request_number = 0;  // Rises with each request of the client.
   bool should_wait = false;     // Otherwise the reply has no keys.
 };
@@ -116,33 +123,32 @@ struct WaitForInvalidationRequest {
   InodeId inode_id{};
 };
 
-enum class ClaimKind : uint8_t {
-  kAccess = 0,      // Before a read, or a change that is not buffered. It only recalls. An open has no range.
-  kWrite,           // Before a buffered write.
-  kReclaim,         // The same in answer to a recall of kAllFiles, without waiting.
-  kRelease,         // The last writable handle is closed.
-  kListSuperseded,  // After the conflict of a commit. It changes nothing.
+enum class RangeLeaseAction : uint8_t {
+  kRead = 0,  // It only recalls. An open has an empty range.
+  kWrite,     // Before a buffered write.
+  kReclaim,   // The same in answer to a recall of kAllFiles, without waiting.
+  kRelease,   // The last writable handle is closed, and its writes are committed.
 };
 
-struct ClaimRangeReply {
-  bool is_granted = false;      // False if the shard does not know that the session has the file open.
-  bool has_whole_file = false;  // The session is the only writer, and needs no further claim until a recall.
-  RangeList superseded_ranges;  // Saved under later claims. Within `range`, except for kListSuperseded.
+struct LeaseRangeReply {
+  // Of the session, whose leases end with it. Zero if the session gets no lease, because the shard does not
+  // know that it has the file open and has content leases.
+  uint64_t incarnation = 0;
+  bool has_whole_file =
+      false;  // The session is the only writer, and needs no further request until a recall.
 };
 
-// A mount claims a range before it buffers a write to it. The shard recalls the overlapping claims of other
-// sessions with LeaseKind::kWrites, and replies once those have saved, or their content leases have expired.
-// Safe to retry.
-struct ClaimRangeRequest {
+// A mount leases a range before it buffers a write to it. The shard recalls the overlapping leases of other
+// sessions with LeaseKind::kRanges, and is kBusy until those have answered or ended. Safe to retry.
+struct LeaseRangeRequest {
   static constexpr MethodId kMethod = 440;
   static constexpr Role kMinimumRole = Role::kUser;
-  using Reply = ClaimRangeReply;
+  using Reply = LeaseRangeReply;
 
   RequestHeader header;
   InodeId inode_id{};
-  // Rises with each first writable handle, so a late release has no effect. Zero for an access without one.
-  uint64_t open_number = 0;
-  ClaimKind kind = ClaimKind::kAccess;
+  uint64_t open_number = 0;  // Rises with each first writable handle, so a late release has no effect.
+  RangeLeaseAction action = RangeLeaseAction::kRead;
   ByteRange range;
 };
 

@@ -60,6 +60,7 @@ struct InodeReply {
   uint64_t open_capability = 0;
   uint64_t lookup_capability = 0;     // The same for an open with read access, and its reads.
   uint64_t reference_capability = 0;  // For a user key's SessionReport.
+  uint64_t lease_incarnation = 0;     // After CreateRequest::should_lease_whole_file, as in LeaseRangeReply.
 };
 
 // A read.
@@ -137,8 +138,8 @@ struct CreateRequest {
   InodeId reserved_id{};
   // If it names a shard, a new directory is placed there.
   ShardId directory_shard_id{};
-  // The session gets a write claim on all of a new file that it keeps open (ClaimRangeRequest).
-  bool should_claim_writes = false;
+  // The session gets a range lease on all of a new file that it keeps open (LeaseRangeRequest).
+  bool should_lease_whole_file = false;
 };
 
 // A mutation: unlink(2), or rmdir(2) if `is_directory`.

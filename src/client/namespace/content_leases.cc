@@ -39,9 +39,9 @@ Task<Result<bool>> ContentLeases::add_file(const Attributes& attributes, uint64_
   if (!file) file = std::make_shared<File>(0, version);
   ++file->reference_count;
   const bool is_writable = access != WriteAccess::kNone;
-  if (is_writable) write_claims_.add_file(inode_id, access == WriteAccess::kDeferredCreate);
+  if (is_writable) range_leases_.add_file(inode_id, access == WriteAccess::kDeferredCreate);
   absl::Cleanup remove_reference = [&] { remove_file(inode_id, is_writable); };
-  if (is_writable) RIDGE_CO_TRY(co_await write_claims_.register_writer(inode_id));
+  if (is_writable) RIDGE_CO_TRY(co_await range_leases_.register_writer(inode_id));
   FileVersion current_version = version;
   if (recall_count_ != recall_count_before_open) {
     RIDGE_CO_ASSIGN(current_version, co_await reopen_file(inode_id));
@@ -51,11 +51,17 @@ Task<Result<bool>> ContentLeases::add_file(const Attributes& attributes, uint64_
 }
 
 void ContentLeases::remove_file(InodeId inode_id, bool is_writable) {
-  if (is_writable) write_claims_.remove_file(inode_id);
+  if (is_writable) return tasks_.spawn(remove_writable_file(inode_id));
   auto& files = get_shard(get_shard_id(inode_id)).files;
   const auto file = files.find(inode_id);
   RIDGE_ASSERT(file != files.end(), "inode {} has no content lease", inode_id);
   if (--file->second->reference_count == 0) files.erase(file);
+}
+
+Task<> ContentLeases::remove_writable_file(InodeId inode_id) {
+  co_await cache_.flush_leased_writes(inode_id);
+  range_leases_.remove_file(inode_id);
+  remove_file(inode_id);
 }
 
 Task<Result<uint64_t>> ContentLeases::wait_until_valid(InodeId inode_id) {
@@ -127,30 +133,35 @@ void ContentLeases::handle_recall(ShardId shard_id, ContentRecall recall) {
   if (shard == nullptr) return;
   ++recall_count_;
   if (recall.inode_id == kAllFiles ? shard->files.empty() : !shard->files.contains(recall.inode_id)) return;
-  tasks_.spawn(finish_recall(*shard, recall, LeaseKind::kContents));
+  tasks_.spawn(finish_recall(*shard, recall));
 }
 
-void ContentLeases::handle_write_recall(ShardId shard_id, ContentRecall recall) {
-  if (ShardState* shard = find_shard(shard_id))
-    tasks_.spawn(finish_recall(*shard, recall, LeaseKind::kWrites));
+void ContentLeases::handle_range_recall(ShardId shard_id, ContentRecall recall) {
+  if (ShardState* shard = find_shard(shard_id)) tasks_.spawn(finish_range_recall(*shard, recall));
 }
 
-std::vector<ContentRecall> ContentLeases::list_unfinished_recalls(ShardId shard_id) {
+std::vector<ContentRecall> ContentLeases::list_unfinished_recalls(ShardId shard_id, LeaseKind kind) {
   std::vector<ContentRecall> recalls;
   if (const ShardState* shard = find_shard(shard_id))
-    std::ranges::unique_copy(shard->unfinished_recalls, std::back_inserter(recalls), {},
-                             &ContentRecall::inode_id);
+    std::ranges::unique_copy(
+        kind == LeaseKind::kRanges ? shard->unfinished_range_recalls : shard->unfinished_recalls,
+        std::back_inserter(recalls), {}, &ContentRecall::inode_id);
   return recalls;
 }
 
-Task<> ContentLeases::finish_recall(ShardState& shard, ContentRecall recall, LeaseKind kind) {
+Task<> ContentLeases::finish_range_recall(ShardState& shard, ContentRecall recall) {
+  shard.unfinished_range_recalls.insert(recall);
+  co_await range_leases_.handle_recall(recall.inode_id);
+  shard.unfinished_range_recalls.erase(shard.unfinished_range_recalls.find(recall));
+  leases_.report_finished_recalls(shard.shard_id);
+}
+
+Task<> ContentLeases::finish_recall(ShardState& shard, ContentRecall recall) {
   shard.unfinished_recalls.insert(recall);
-  if (kind == LeaseKind::kWrites) {
-    co_await write_claims_.handle_recall(recall.inode_id);
-  } else if (recall.inode_id == kAllFiles) {
+  if (recall.inode_id == kAllFiles) {
     TaskGroup revalidations;
     for (const auto& [inode_id, file] : shard.files)
-      revalidations.spawn(revalidate_file(shard, inode_id, file));
+      revalidations.spawn(revalidate_file(shard, recall, inode_id, file));
     co_await revalidations.join();
   } else {
     co_await invalidate_file(recall.inode_id, shard.files.at(recall.inode_id));
@@ -169,15 +180,20 @@ Task<> ContentLeases::invalidate_file(InodeId inode_id, std::shared_ptr<File> fi
   co_await cache_.refresh_size(inode_id);
 }
 
-Task<> ContentLeases::revalidate_file(ShardState& shard, InodeId inode_id, std::shared_ptr<File> file) {
+Task<> ContentLeases::revalidate_file(ShardState& shard, ContentRecall recall, InodeId inode_id,
+                                      std::shared_ptr<File> file) {
   ++shard.reopening_file_count;
+  shard.unfinished_range_recalls.insert(recall);
+  range_leases_.invalidate_leases(inode_id);
   Result<FileVersion> version = co_await reopen_and_reclaim_file(inode_id);
   while (version.has_error_code(ErrorCode::kTimeout) || version.has_error_code(ErrorCode::kUnreachable)) {
     co_await sleep_for(kRetryDelay);
     version = co_await reopen_and_reclaim_file(inode_id);
   }
-  if (!version) write_claims_.invalidate_claims(inode_id);
   if (--shard.reopening_file_count == 0) shard.changed.notify_all();
+  if (!version) co_await range_leases_.handle_recall(inode_id);
+  shard.unfinished_range_recalls.erase(shard.unfinished_range_recalls.find(recall));
+  if (!shard.unfinished_range_recalls.contains(recall)) leases_.report_finished_recalls(shard.shard_id);
   // After any other error the file cannot be read either.
   if (!version || std::exchange(file->version, *version) != *version)
     co_await invalidate_file(inode_id, file);
@@ -185,7 +201,7 @@ Task<> ContentLeases::revalidate_file(ShardState& shard, InodeId inode_id, std::
 
 Task<Result<ContentLeases::FileVersion>> ContentLeases::reopen_and_reclaim_file(InodeId inode_id) {
   RIDGE_CO_ASSIGN(const FileVersion version, co_await reopen_file(inode_id));
-  RIDGE_CO_TRY(co_await write_claims_.reclaim_file(inode_id));
+  RIDGE_CO_TRY(co_await range_leases_.reclaim_file(inode_id));
   co_return version;
 }
 

@@ -6,20 +6,17 @@
 #include <memory>
 
 #include "client/namespace/lease_cache.h"
-#include "client/namespace/write_claims.h"
+#include "client/namespace/range_leases.h"
 
 namespace ridge {
 
 // A cache of open files that is read without asking the client, such as a mount's kernel.
-class ExternalCache {
+class ExternalCache : public WriteBuffers {
  public:
-  virtual ~ExternalCache() = default;
   // Drops the file's cached bytes, also those that are being read. It must not need the cluster.
   virtual Task<> drop_pages(InodeId inode_id) = 0;
   // Gives the cache the file's current size, mode and owner.
   virtual Task<> refresh_size(InodeId inode_id) = 0;
-  // For WriteClaims.
-  virtual Task<> save_writes(InodeId inode_id) = 0;
 };
 
 enum class WriteAccess : uint8_t { kNone, kWrite, kDeferredCreate };
@@ -40,6 +37,7 @@ class ContentLeases final : private ContentRecallHandler {
   // the file has changed since, in which case the cache is not told.
   Task<Result<bool>> add_file(const Attributes& attributes, uint64_t recall_count_before_open,
                               WriteAccess access = WriteAccess::kNone);
+  // The leases of a writable handle last until its leased writes are flushed.
   void remove_file(InodeId inode_id, bool is_writable = false);
 
   // Call it before reading bytes for the cache. They may be cached only if is_valid() then holds for the
@@ -47,7 +45,7 @@ class ContentLeases final : private ContentRecallHandler {
   Task<Result<uint64_t>> wait_until_valid(InodeId inode_id);
   bool is_valid(InodeId inode_id, uint64_t epoch);
   TimePoint get_expiry_time(InodeId inode_id) { return get_shard(get_shard_id(inode_id)).valid_until; }
-  WriteClaims& get_write_claims() { return write_claims_; }
+  RangeLeases& get_range_leases() { return range_leases_; }
 
  private:
   // The data generation, and the change time, which covers the mode and the owner.
@@ -63,6 +61,7 @@ class ContentLeases final : private ContentRecallHandler {
     ShardId shard_id{};
     absl::btree_map<InodeId, std::shared_ptr<File>> files;
     absl::btree_multiset<ContentRecall> unfinished_recalls;
+    absl::btree_multiset<ContentRecall> unfinished_range_recalls;
     uint32_t reopening_file_count = 0;
     TimePoint valid_until = TimePoint::min();   // The minimum from the time that the expiry is noticed.
     TimePoint stored_until = TimePoint::min();  // Until then a new leader may wait for this client.
@@ -76,8 +75,8 @@ class ContentLeases final : private ContentRecallHandler {
   };
 
   void handle_recall(ShardId shard_id, ContentRecall recall) override;
-  void handle_write_recall(ShardId shard_id, ContentRecall recall) override;
-  std::vector<ContentRecall> list_unfinished_recalls(ShardId shard_id) override;
+  void handle_range_recall(ShardId shard_id, ContentRecall recall) override;
+  std::vector<ContentRecall> list_unfinished_recalls(ShardId shard_id, LeaseKind kind) override;
   void handle_lost_holder(ShardId shard_id) override;
 
   ShardState* find_shard(ShardId shard_id);
@@ -85,17 +84,19 @@ class ContentLeases final : private ContentRecallHandler {
   Task<> renew_leases(ShardState& shard);
   Task<> expire_leases(ShardState& shard);
   void check_expiry(ShardState& shard);
-  Task<> finish_recall(ShardState& shard, ContentRecall recall, LeaseKind kind);
+  Task<> remove_writable_file(InodeId inode_id);
+  Task<> finish_recall(ShardState& shard, ContentRecall recall);
+  Task<> finish_range_recall(ShardState& shard, ContentRecall recall);
   Task<> invalidate_file(InodeId inode_id, std::shared_ptr<File> file);
-  Task<> revalidate_file(ShardState& shard, InodeId inode_id, std::shared_ptr<File> file);
+  Task<> revalidate_file(ShardState& shard, ContentRecall recall, InodeId inode_id,
+                         std::shared_ptr<File> file);
   Task<Result<FileVersion>> reopen_file(InodeId inode_id);
   Task<Result<FileVersion>> reopen_and_reclaim_file(InodeId inode_id);
 
   ShardCaller& caller_;
   LeaseCache& leases_;
   ExternalCache& cache_;
-  WriteClaims write_claims_{caller_, [this](InodeId inode_id) { return cache_.save_writes(inode_id); },
-                            [this](InodeId inode_id) { return get_expiry_time(inode_id); }};
+  RangeLeases range_leases_{caller_, cache_, [this](InodeId inode_id) { return get_expiry_time(inode_id); }};
   uint64_t recall_count_ = 0;
   Semaphore reopen_permits_{256};
   absl::btree_map<ShardId, std::unique_ptr<ShardState>> shards_;

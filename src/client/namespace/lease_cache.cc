@@ -317,8 +317,15 @@ Task<Result<PollRecallsReply>> LeaseCache::acknowledge_recalls(ShardLeases& shar
                              .acknowledged_sequence = shard.recall_sequence,
                              .request_number = ++last_request_number_,
                              .should_wait = should_wait};
-  if (content_handler_ != nullptr)
-    request.unfinished_recalls = content_handler_->list_unfinished_recalls(shard.shard_id);
+  if (content_handler_ != nullptr) {
+    request.unfinished_recalls =
+        content_handler_->list_unfinished_recalls(shard.shard_id, LeaseKind::kContents);
+    request.unfinished_range_recalls =
+        content_handler_->list_unfinished_recalls(shard.shard_id, LeaseKind::kRanges);
+  } else {
+    // A mount that is stopping may still have leased writes, so its range leases end only with its session.
+    request.unfinished_range_recalls = {{kAllFiles}};
+  }
   for (const auto& [directory_id, sequence] : shard.exclusive_recalls)
     request.unfinished_recalls.push_back({directory_id, sequence});
   std::ranges::sort(request.unfinished_recalls);
@@ -341,9 +348,9 @@ void LeaseCache::process_recall(ShardLeases& shard, LeaseKey key) {
     case LeaseKind::kExclusive:
       shard.exclusive_releases.spawn(release_exclusive_lease(shard, key.inode_id));
       break;
-    case LeaseKind::kWrites:
+    case LeaseKind::kRanges:
       if (content_handler_ != nullptr)
-        content_handler_->handle_write_recall(shard.shard_id, {key.inode_id, shard.recall_sequence});
+        content_handler_->handle_range_recall(shard.shard_id, {key.inode_id, shard.recall_sequence});
       break;
     case LeaseKind::kContents:
       if (key.inode_id == kAllFiles) shard.inodes.clear();

@@ -22,8 +22,8 @@ class ContentRecallHandler {
   virtual ~ContentRecallHandler() = default;
   // Call LeaseCache::report_finished_recalls() once a recall leaves list_unfinished_recalls().
   virtual void handle_recall(ShardId shard_id, ContentRecall recall) = 0;
-  virtual void handle_write_recall(ShardId shard_id, ContentRecall recall) = 0;
-  virtual std::vector<ContentRecall> list_unfinished_recalls(ShardId shard_id) = 0;
+  virtual void handle_range_recall(ShardId shard_id, ContentRecall recall) = 0;
+  virtual std::vector<ContentRecall> list_unfinished_recalls(ShardId shard_id, LeaseKind kind) = 0;
   // The shard no longer knows the holder, and may have a new leader that waits for a renewal.
   virtual void handle_lost_holder(ShardId shard_id) = 0;
 };

@@ -9,6 +9,7 @@
 #include "meta/files/file_edit.h"
 #include "meta/intent_locks.h"
 #include "meta/quota/quota_enforcer.h"
+#include "meta/range_lease_service.h"
 
 namespace ridge {
 namespace {
@@ -352,6 +353,7 @@ Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context
   RIDGE_ASSIGN(Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
   if (request.required_link && !RIDGE_IS_BUG_PLANTED("put-ignores-rename"))
     RIDGE_TRY(check_has_link(inode, *request.required_link));
+  RIDGE_TRY(check_commit_order(state_.shard, context, inode, request));
   const FileLayout& layout = inode.contents.layout;
   const bool should_truncate = request.write.should_truncate;
   const uint64_t append_offset = should_truncate ? 0 : layout.size;
@@ -359,19 +361,11 @@ Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context
   const bool is_append = request.write.assumed_append_offset.has_value();
   if (is_append) RIDGE_TRY(append_reservations_.check_append(inode.id, context.session_id));
   const uint64_t byte_count = count_written_bytes(request.write);
-  WriteClaimTable& claims = state_.shard.get_leases().get_write_claims();
-  const RangeList ranges = is_append ? RangeList() : list_written_ranges(request.write, layout.size);
-  if (request.is_claimed && is_valid_range_list(ranges) &&
-      !intersect_ranges(ranges, claims.list_superseded_ranges(inode.id, context.session_id)).empty()) {
-    return make_error(ErrorCode::kConflict, "another mount has saved later writes within {}",
-                      format_ranges(ranges));
-  }
   const Status status =
       write_file(context.transaction, inode, context.session_id, std::move(request.write),
                  {.should_keep_snapshot = request.should_keep_snapshot, .is_closing = request.is_closing});
   if (is_append) append_reservations_.record_result(inode.id, context.session_id, byte_count, status);
   RIDGE_TRY(status);
-  if (request.is_claimed) claims.record_save(inode.id, context.session_id, ranges);
   if (layout.data_generation != old_generation || should_truncate) {
     Attributes times{.modification_time = inode.modification_time, .change_time = inode.change_time};
     apply_write_time(select_write_time(state_.shard, context, request), times);
@@ -429,6 +423,8 @@ Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& ide
           RIDGE_ASSIGN(const Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
           RIDGE_TRY(check_overfull_chunk(inode, index, load_percent));
         }
+        RIDGE_TRY(load_accessible_file(context, request.inode_id, kWriteAccess));
+        RIDGE_TRY(recall_range_leases(state_.shard, context, request.inode_id, request.range));
         return apply_change(context, request.inode_id, change);
       });
 }

@@ -5,6 +5,7 @@
 #include "meta/files/file_edit.h"
 #include "meta/intent_locks.h"
 #include "meta/quota/quota_enforcer.h"
+#include "meta/range_lease_service.h"
 
 namespace ridge {
 
@@ -34,6 +35,7 @@ Result<ReplaceContentsReply> ContentService::begin_replacement(RequestContext& c
   if (!staging_inode.is_linkable)
     return make_error(ErrorCode::kInvalidArgument, "staging_inode_id {} is not an unnamed file",
                       staging_inode.id);
+  RIDGE_TRY(recall_range_leases(state_.shard, context, inode.id, {0, kMaxFileSize}));
   RIDGE_TRY(check_writable(inode));
   RIDGE_TRY(state_.transfers.check_no_transfer(inode.id));
   RIDGE_TRY(state_.transfers.check_no_transfer(staging_inode.id));

@@ -6,6 +6,7 @@
 #include "meta/audit_scope.h"
 #include "meta/files/file_edit.h"
 #include "meta/files/mirror_service.h"
+#include "meta/range_lease_service.h"
 
 namespace ridge {
 namespace {
@@ -118,6 +119,7 @@ Task<MirrorService::RestoreCheck> MirrorService::check_restore(Caller caller, In
 Result<EmptyReply> MirrorService::restore_snapshot(RequestContext& context, const RestoreFileRequest& request,
                                                    RestoreCheck check) {
   RIDGE_ASSIGN(Inode inode, load_owned_file(context.transaction, context.caller, request.inode_id));
+  if (!request.is_dry_run) RIDGE_TRY(recall_range_leases(state_.shard, context, inode.id, {0, kMaxFileSize}));
   RIDGE_TRY(check_has_all_chunks(inode.contents.layout));
   FileEdit edit(state_, context.transaction, inode);
   const std::shared_ptr<const ClusterMap> map = state_.connection.get_map();

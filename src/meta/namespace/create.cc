@@ -3,6 +3,7 @@
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
+#include "meta/range_lease_service.h"
 #include "meta/records.h"
 
 namespace ridge {
@@ -72,10 +73,10 @@ Result<InodeReply> store_new_inode(Namespace& services, RequestContext& context,
                                          request.contents ? &*request.contents : nullptr));
   }
   InodeReply reply = open_inode(services, context, inode, request.open);
-  if (request.should_claim_writes) {
-    services.shard.get_leases().claim_range(
-        context.session_id, {.inode_id = inode.id, .kind = ClaimKind::kWrite, .range = {0, kMaxFileSize}});
-  }
+  // Nothing can conflict with a lease on a new file.
+  if (request.should_lease_whole_file)
+    reply.lease_incarnation =
+        expect_value(lease_range(services.shard, context, {.inode_id = inode.id})).incarnation;
   reply.symlink_target.clear();  // The client has it, and the reply is stored.
   reply.is_created = true;
   reply.is_written = request.contents.has_value();
@@ -98,6 +99,7 @@ Result<InodeReply> open_existing(Namespace& services, RequestContext& context, C
       inode.type == FileType::kRegular && (request.contents || request.should_truncate);
   if (should_change) {
     RIDGE_TRY(check_access(context.caller, inode, kWriteAccess));
+    RIDGE_TRY(recall_range_leases(services.shard, context, inode.id, {0, kMaxFileSize}));
     if (request.contents) {
       request.contents->should_truncate = true;
       RIDGE_TRY(services.files.write_file(context.transaction, inode, context.session_id,

@@ -5,6 +5,7 @@
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
+#include "meta/range_lease_service.h"
 #include "meta/records.h"
 
 namespace ridge {
@@ -50,6 +51,8 @@ bool changes_permissions(const AttributeChange& change) {
 Result<InodeReply> store_changed_inode(Namespace& services, RequestContext& context,
                                        const SetAttributesRequest& request, Inode& inode) {
   if (const std::optional<uint64_t> size = request.change.size) {
+    if (!request.change.is_extension_only)
+      RIDGE_TRY(recall_range_leases(services.shard, context, inode.id, {*size, kMaxFileSize}));
     const bool is_truncating_open = *size == 0 && request.open.access != 0;
     RIDGE_TRY(services.files.truncate_file(context.transaction, inode, *size,
                                            is_truncating_open ? context.session_id : SessionId{}));

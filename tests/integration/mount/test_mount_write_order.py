@@ -1,15 +1,17 @@
-"""Calls on two mounts that have a file open for writing take effect in their order, without fsync."""
+"""A mount's buffered writes and the calls of other clients take effect in their order, without fsync."""
 
 import contextlib
+import errno
+import mmap
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from known_issues import check_outcome, mark_known_issue
-from mount_support import mount_in_foreground, pause_processes
+from mount_support import expect_error, mount_in_foreground, open_descriptor, pause_processes
 
 MIB = 1 << 20
+CONTENT_LEASE_WAIT_S = 3
 
 
 @contextlib.contextmanager
@@ -73,51 +75,95 @@ def test_append_follows_an_unsaved_write(directories):
     assert (directories[0] / "file").read_bytes() == b"headerline"
 
 
-def test_resumed_mount_does_not_use_its_expired_claim(shared_cluster, directories, mount_point):
+def test_put_replaces_an_unsaved_write(shared_cluster, directories, tmp_path):
+    (tmp_path / "source").write_bytes(b"put")
+    with open(directories[0] / "file", "wb", 0) as file:
+        file.write(b"earlier")
+        shared_cluster.run("cp", tmp_path / "source", f"ridge:/{directories[0].name}/file")
+    assert (directories[1] / "file").read_bytes() == b"put"
+
+
+def test_saved_store_replaces_an_unsaved_write(directories):
+    with open_on_both(directories, b"....") as (first, second), mmap.mmap(second, 4) as mapping:
+        os.pwrite(first, b"fill", 0)
+        mapping[:] = b"data"
+        mapping.flush()
+    assert (directories[0] / "file").read_bytes() == b"data"
+
+
+def test_recall_does_not_divide_a_long_writev(directories):
+    """The kernel splits it into requests of 256 segments."""
+    record = b"a" * 599 + b"\n"
+    segments = [bytes([byte]) for byte in record]
+
+    def append_records(descriptor, other_append):
+        count = 0
+        while not other_append.done():
+            count += os.writev(descriptor, segments) // len(record)
+        return count
+
+    def append_line(path):
+        time.sleep(0.005)
+        with open(path, "ab") as file:
+            file.write(b"b\n")
+
+    with ThreadPoolExecutor(1) as executor:
+        for index in range(60):
+            path = directories[0] / str(index)
+            with open_descriptor(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND) as descriptor:
+                other_append = executor.submit(append_line, directories[1] / str(index))
+                count = append_records(descriptor, other_append)
+            other_append.result()
+            assert sorted(path.read_bytes().splitlines(True)) == [record] * count + [b"b\n"]
+
+
+@pytest.mark.parametrize(
+    ("change_file", "expected"),
+    [
+        (lambda descriptor: os.pwrite(descriptor, b"data", 2), b"fidata"),
+        (lambda descriptor: os.ftruncate(descriptor, 0), b""),
+        (lambda descriptor: os.pwrite(descriptor, os.pread(descriptor, 2, 0) + b"ne", 0), b"fine"),
+    ],
+    ids=["write", "truncate", "sieve"],
+)
+def test_change_follows_the_unsaved_write_of_a_paused_mount(shared_cluster, directories, mount_point,
+                                                            change_file, expected):
     process = mount_in_foreground(shared_cluster, mount_point)
-    with (open_on_both((mount_point / directories[0].name, directories[1])) as (first, second),
+    with (open_on_both((mount_point / directories[0].name, directories[1]), b"....") as (first, second),
           ThreadPoolExecutor(1) as executor):
+        os.pwrite(first, b"fill", 0)
         with pause_processes(process.pid):
-            os.pwrite(second, b"fill", 0)
-            write = executor.submit(os.pwrite, first, b"data", 0)
+            change = executor.submit(lambda: (change_file(second), os.fsync(second)))
+            time.sleep(CONTENT_LEASE_WAIT_S + 1)
+        change.result()
+        os.fsync(first)
+    assert (directories[0] / "file").read_bytes() == expected
+
+
+@pytest.mark.slow
+def test_expired_mount_saves_only_the_files_that_nobody_has_changed(shared_cluster, directories, mount_point):
+    process = mount_in_foreground(shared_cluster, mount_point)
+    paths = [mount_point / directories[0].name / name for name in ("changed", "unused", "saved")]
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(1) as executor:
+        flags = os.O_RDWR | os.O_CREAT
+        unused, saved = (stack.enter_context(open_descriptor(path, flags)) for path in paths[1:])
+        changed = os.open(paths[0], flags)
+        other = stack.enter_context(open_descriptor(directories[1] / "saved", os.O_RDWR))
+        os.pwrite(changed, b"fill", 0)
+        os.pwrite(unused, b"kept", 0)
+        with pause_processes(process.pid):
+            os.truncate(directories[1] / "changed", 1)
+            os.pwrite(other, b"fill", 0)
+            later_write = executor.submit(os.pwrite, saved, b"data", 0)
             time.sleep(0.1)
-        assert write.result() == 4
-        os.fsync(first)
-    assert (directories[0] / "file").read_bytes() == b"data"
-
-
-def test_later_write_replaces_the_unsaved_write_of_a_paused_mount(shared_cluster, directories, mount_point):
-    process = mount_in_foreground(shared_cluster, mount_point)
-    with open_on_both((mount_point / directories[0].name, directories[1])) as (first, second):
-        os.pwrite(first, b"fill", 0)
-        with pause_processes(process.pid):
-            os.pwrite(second, b"data", 0)
-            os.fsync(second)
-    assert (directories[0] / "file").read_bytes() == b"data"
-
-
-def test_resumed_mount_saves_its_other_bytes_and_its_later_writes(shared_cluster, directories, mount_point):
-    process = mount_in_foreground(shared_cluster, mount_point)
-    (directories[0] / "file").touch()
-    with open(mount_point / directories[0].name / "file", "r+b", 0) as first:
-        first.write(b"aaaaaaaa")
-        with pause_processes(process.pid), open(directories[1] / "file", "r+b", 0) as second:
-            os.pwrite(second.fileno(), b"bbbb", 2)
-        os.pwrite(first.fileno(), b"c", 3)
-        os.fsync(first)
-        os.pwrite(first.fileno(), b"d", 4)
-        assert os.pread(first.fileno(), 8, 0) == b"aabcdbaa"
-    assert (directories[0] / "file").read_bytes() == b"aabcdbaa"
-
-
-@mark_known_issue("only a saved write supersedes the writes of a silent mount", is_deterministic=False)
-def test_truncation_replaces_the_unsaved_write_of_a_paused_mount(shared_cluster, directories, mount_point):
-    process = mount_in_foreground(shared_cluster, mount_point)
-    with open_on_both((mount_point / directories[0].name, directories[1])) as (first, second):
-        os.pwrite(first, b"fill", 0)
-        with pause_processes(process.pid):
-            os.ftruncate(second, 0)
-    check_outcome((directories[0] / "file").read_bytes(), b"")
+        assert later_write.result() == 4
+        os.fsync(saved)
+        os.fsync(unused)
+        with expect_error(errno.EIO):
+            os.fsync(changed)
+        with contextlib.suppress(OSError):
+            os.close(changed)
+    assert [(directories[1] / path.name).read_bytes() for path in paths] == [b"\0", b"kept", b"data"]
 
 
 @pytest.mark.parametrize("header_size", [8, 2 * MIB])

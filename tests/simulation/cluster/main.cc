@@ -72,6 +72,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
                              make_lease_workload(scenario),
                              make_unsynced_workload(scenario),
                              make_page_cache_workload(scenario),
+                             make_range_lease_workload(cluster, scenario),
                              make_open_file_workload(scenario),
                              make_create_workload(),
                              make_deferred_create_workload(scenario),

@@ -29,7 +29,7 @@ struct CachedFile {
 struct PageCache final : ExternalCache {
   explicit PageCache(Client& owner) : client(owner) {}
 
-  Task<> save_writes(InodeId /*inode_id*/) override { co_return; }
+  Task<> flush_leased_writes(InodeId /*inode_id*/) override { co_return; }
   Task<> drop_pages(InodeId inode_id) override {
     co_await sleep_for(get_random_duration(0ms, 10ms));
     CachedFile& file = files[inode_id];

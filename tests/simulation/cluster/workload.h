@@ -36,6 +36,8 @@ std::unique_ptr<Workload> make_lease_workload(const Scenario& scenario);
 std::unique_ptr<Workload> make_unsynced_workload(const Scenario& scenario);
 // Changes files whose generation the other clients cache, as a mount's kernel caches pages.
 std::unique_ptr<Workload> make_page_cache_workload(const Scenario& scenario);
+// Buffers writes as mounts do, while other clients change and read the same bytes.
+std::unique_ptr<Workload> make_range_lease_workload(SimulatedCluster& cluster, const Scenario& scenario);
 // Unlinks files that the clients keep open.
 std::unique_ptr<Workload> make_open_file_workload(const Scenario& scenario);
 // Creates files exclusively, with reserved inode ids.

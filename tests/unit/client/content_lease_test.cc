@@ -59,7 +59,7 @@ class ContentLeasing : public ClientFixture, private ExternalCache {
     co_await sleep_for(1h);
   }
 
-  Task<> save_writes(InodeId /*inode_id*/) override { co_return; }
+  Task<> flush_leased_writes(InodeId /*inode_id*/) override { co_return; }
   Task<> drop_pages(InodeId changed_id) override {
     cached_page_ids.erase(changed_id);
     co_return;
@@ -242,7 +242,7 @@ SIMULATION_TEST_F(ContentLeasing, MountWithoutOpenFilesDelaysNoFailover) {
 }
 
 struct NoCache final : ExternalCache {
-  Task<> save_writes(InodeId /*inode_id*/) override { co_return; }
+  Task<> flush_leased_writes(InodeId /*inode_id*/) override { co_return; }
   Task<> drop_pages(InodeId /*inode_id*/) override { co_return; }
   Task<> refresh_size(InodeId /*inode_id*/) override { co_return; }
 };

@@ -294,7 +294,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                WaitForShardRequest::kMethod,
                                                CountExposedFilesRequest::kMethod,
                                                WaitForInvalidationRequest::kMethod,
-                                               ClaimRangeRequest::kMethod,
+                                               LeaseRangeRequest::kMethod,
                                                GetQuotaRequest::kMethod,
                                                GetSpaceLimitsRequest::kMethod,
                                                ReportLoadRequest::kMethod,

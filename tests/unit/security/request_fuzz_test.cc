@@ -91,7 +91,7 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<WaitForFileRequest>,
                                 &RequestFuzzer::send_to_shard<ListMovedInodesRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForInvalidationRequest>,
-                                &RequestFuzzer::send_to_shard<ClaimRangeRequest>,
+                                &RequestFuzzer::send_to_shard<LeaseRangeRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForShardRequest>,
                                 &RequestFuzzer::send_to_root<ChangeServerRequest>,
                                 &RequestFuzzer::send_to_root<GetClusterStatusRequest>,

@@ -1,0 +1,46 @@
+// The part of FileWriter that separates the writes under a range lease from other changes.
+
+#include "client/file_writer.h"
+#include "client/file_writer_change.h"
+
+namespace ridge {
+
+bool FileWriter::has_unleased_changes() const {
+  if (open_append_ || !open_chunks_.empty()) return open_lease_incarnation_ == 0;
+  return !queue_.empty() && queue_.back()->lease_incarnation == 0;
+}
+
+void FileWriter::select_lease(WriteSource source) {
+  uint64_t incarnation =
+      source == WriteSource::kLeasedCall && !has_unleased_changes() ? lease_incarnation_ : 0;
+  if (incarnation == kDeferredCreateIncarnation) incarnation = create_lease_incarnation_;
+  if (incarnation != open_lease_incarnation_) seal_buffers();
+  open_lease_incarnation_ = incarnation;
+  // Every change up to this generation precedes the end of the call that is being buffered.
+  if (queue_.empty() && !open_append_ && open_chunks_.empty())
+    lease_generation_ = attributes_.data_generation;
+}
+
+void FileWriter::record_create_lease(uint64_t incarnation) {
+  create_lease_incarnation_ = incarnation;
+  lease_generation_ = attributes_.data_generation;
+  const auto replace_placeholder = [incarnation](uint64_t& value) {
+    if (value == kDeferredCreateIncarnation) value = incarnation;
+  };
+  replace_placeholder(open_lease_incarnation_);
+  for (const auto& change : queue_) replace_placeholder(change->lease_incarnation);
+  for (const auto& [index, change] : open_chunks_) replace_placeholder(change->lease_incarnation);
+  if (open_append_) replace_placeholder(open_append_->lease_incarnation);
+}
+
+Task<> FileWriter::flush_leased_writes() {
+  if (open_lease_incarnation_ != 0) seal_buffers();
+  if (deferred_create_) co_await finish_create();
+  uint64_t sequence = 0;
+  for (const auto& change : queue_) {
+    if (change->lease_incarnation != 0) sequence = change->sequence;
+  }
+  co_await wait_for_sequence(sequence);
+}
+
+}  // namespace ridge

@@ -1,0 +1,115 @@
+#include "client/namespace/range_leases.h"
+
+#include "base/simulation_hooks.h"
+
+namespace ridge {
+
+std::shared_ptr<RangeLeases::File> RangeLeases::find_file(InodeId inode_id) const {
+  const auto entry = files_.find(inode_id);
+  return entry == files_.end() ? nullptr : entry->second;
+}
+
+Task<Result<LeaseRangeReply>> RangeLeases::send_request(InodeId inode_id, const File& file,
+                                                        RangeLeaseAction action, ByteRange range) {
+  return caller_.call_read(
+      get_shard_id(inode_id),
+      LeaseRangeRequest{
+          .inode_id = inode_id, .open_number = file.open_number, .action = action, .range = range});
+}
+
+Task<Result<uint64_t>> RangeLeases::lease_range(InodeId inode_id, File& file, RangeLeaseAction action,
+                                                ByteRange range) {
+  // After the end of the content lease, the session may have expired unnoticed.
+  if (file.has_whole_file && get_time() < get_expiry_time_(inode_id)) co_return file.incarnation;
+  const uint64_t recall_count = file.recall_count;
+  RIDGE_CO_ASSIGN(const LeaseRangeReply reply, co_await send_request(inode_id, file, action, range));
+  if (reply.incarnation != file.incarnation) {
+    // The shard may refuse the earlier writes. No call may read them, or fail with them.
+    if (file.incarnation != 0) co_await buffers_.flush_leased_writes(inode_id);
+    file.incarnation = reply.incarnation;
+    file.has_whole_file = false;
+  }
+  // A recall can overtake the reply.
+  file.has_whole_file |= reply.has_whole_file && file.recall_count == recall_count;
+  co_return reply.incarnation;
+}
+
+void RangeLeases::add_file(InodeId inode_id, bool is_create_deferred) {
+  std::shared_ptr<File>& file = files_[inode_id];
+  if (!file) {
+    file = std::make_shared<File>(++open_count_);
+    file->has_whole_file = is_create_deferred;
+    if (is_create_deferred) file->incarnation = kDeferredCreateIncarnation;
+  }
+  ++file->reference_count;
+}
+
+void RangeLeases::remove_file(InodeId inode_id) {
+  File& file = *files_.at(inode_id);
+  if (--file.reference_count > 0) return;
+  file.invalidate_leases();
+  releases_.spawn(send_release(inode_id, files_.extract(inode_id).mapped()));
+}
+
+// After a failure the leases end with a recall, or with the file's entry in the shard's OpenTable.
+Task<> RangeLeases::send_release(InodeId inode_id, std::shared_ptr<File> file) {
+  std::ignore = co_await send_request(inode_id, *file, RangeLeaseAction::kRelease, {});
+}
+
+Task<Status> RangeLeases::wait_for_other_writes(InodeId inode_id, ByteRange range) {
+  if (const std::shared_ptr<File> file = find_file(inode_id))
+    RIDGE_CO_TRY(co_await lease_range(inode_id, *file, RangeLeaseAction::kRead, range));
+  co_return {};
+}
+
+Task<Status> RangeLeases::write_bytes(InodeId inode_id, OpenFile& handle, uint64_t offset, ByteChain data) {
+  const std::shared_ptr<File> file = files_.at(inode_id);
+  const uint64_t recall_count = file->recall_count;
+  RIDGE_CO_TRY(check_file_range(offset, data.size()));
+  RIDGE_CO_ASSIGN(const uint64_t incarnation, co_await lease_range(inode_id, *file, RangeLeaseAction::kWrite,
+                                                                   {offset, offset + data.size()}));
+  handle.set_lease_incarnation(incarnation);
+  RIDGE_CO_TRY(co_await handle.write(offset, std::move(data), WriteSource::kLeasedCall));
+  if ((file->recall_count != recall_count || handle.has_unleased_changes()) &&
+      !RIDGE_IS_BUG_PLANTED("write-buffered-without-range-lease"))
+    co_await handle.flush();
+  co_return {};
+}
+
+Task<Status> RangeLeases::append_bytes(InodeId inode_id, OpenFile& handle, ByteChain data) {
+  const std::shared_ptr<File> file = files_.at(inode_id);
+  RIDGE_CO_TRY(co_await lease_range(inode_id, *file, RangeLeaseAction::kRead, kWholeFile));
+  if (!file->has_whole_file) co_return co_await handle.append(std::move(data));
+  const uint64_t recall_count = file->recall_count;
+  file->has_leased_append = true;
+  handle.set_lease_incarnation(file->incarnation);
+  RIDGE_CO_TRY(co_await handle.append(std::move(data), WriteSource::kLeasedCall));
+  if (file->recall_count != recall_count) co_await buffers_.flush_leased_writes(inode_id);
+  co_return {};
+}
+
+void RangeLeases::invalidate_leases(InodeId inode_id) {
+  if (const std::shared_ptr<File> file = find_file(inode_id)) file->invalidate_leases();
+}
+
+Task<> RangeLeases::handle_recall(InodeId inode_id) {
+  // The lease stays in use meanwhile, so the calls that precede the answer wait for no other mount.
+  if (const std::shared_ptr<File> file = find_file(inode_id); file && file->has_leased_append) {
+    co_await buffers_.run_between_appends(inode_id, [file] { file->invalidate_leases(); });
+  } else {
+    invalidate_leases(inode_id);
+  }
+  if (!RIDGE_IS_BUG_PLANTED("range-recall-answered-before-flush"))
+    co_await buffers_.flush_leased_writes(inode_id);
+}
+
+Task<Status> RangeLeases::reclaim_file(InodeId inode_id) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) co_return {};
+  RIDGE_CO_ASSIGN(const LeaseRangeReply reply,
+                  co_await send_request(inode_id, *file, RangeLeaseAction::kReclaim, kWholeFile));
+  if (reply.incarnation == 0) co_await buffers_.flush_leased_writes(inode_id);
+  co_return {};
+}
+
+}  // namespace ridge

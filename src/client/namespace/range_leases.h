@@ -1,0 +1,87 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <memory>
+
+#include "client/namespace/shard_caller.h"
+#include "client/open_file.h"
+#include "protocol/lease_messages.h"
+
+namespace ridge {
+
+// The owner of the writes that RangeLeases orders.
+class WriteBuffers {
+ public:
+  virtual ~WriteBuffers() = default;
+  // Client::flush_leased_writes().
+  virtual Task<> flush_leased_writes(InodeId inode_id) = 0;
+  // Runs `action` at a time when no system call has buffered only a part of its append, unless that part is
+  // already being committed.
+  virtual Task<> run_between_appends(InodeId /*inode_id*/, std::function<void()> action) {
+    action();
+    co_return;
+  }
+};
+
+// Orders a mount's buffered writes with the calls of other clients (docs/namespace.md#range-leases).
+// ContentLeases delivers its recalls. Cancel all calls before destroying it.
+class RangeLeases {
+ public:
+  // `get_expiry_time` returns the end of a file's content lease.
+  RangeLeases(ShardCaller& caller, WriteBuffers& buffers, std::function<TimePoint(InodeId)> get_expiry_time)
+      : caller_(caller), buffers_(buffers), get_expiry_time_(std::move(get_expiry_time)) {}
+
+  // For each writable handle. A deferred create leases its file itself.
+  void add_file(InodeId inode_id, bool is_create_deferred);
+  // The handle's leased writes have been flushed.
+  void remove_file(InodeId inode_id);
+  // Call it at the open. The only writer of a file then needs no request for its writes.
+  Task<Status> register_writer(InodeId inode_id) { return wait_for_other_writes(inode_id, {}); }
+
+  // Waits until the other mounts have committed their earlier writes to `range`, if the file was added.
+  Task<Status> wait_for_other_writes(InodeId inode_id, ByteRange range);
+  // OpenFile::write() under a lease. Bytes that no lease covers are committed before it returns.
+  Task<Status> write_bytes(InodeId inode_id, OpenFile& handle, uint64_t offset, ByteChain data);
+  // OpenFile::append(). It is leased only on the file's only writer, and is buffered in any case.
+  Task<Status> append_bytes(InodeId inode_id, OpenFile& handle, ByteChain data);
+
+  // The next call on the file then asks the shard.
+  void invalidate_leases(InodeId inode_id);
+  // Returns once the recall may be answered.
+  Task<> handle_recall(InodeId inode_id);
+  // For a leader that may not know the file's leases. Without a new lease, it flushes the leased writes.
+  Task<Status> reclaim_file(InodeId inode_id);
+
+ private:
+  struct File {
+    void invalidate_leases() {
+      ++recall_count;
+      has_whole_file = has_leased_append = false;
+    }
+
+    uint64_t open_number = 0;
+    uint32_t reference_count = 0;
+    uint64_t recall_count = 0;
+    uint64_t incarnation = 0;  // No buffered write has another one.
+    bool has_whole_file = false;
+    bool has_leased_append = false;
+  };
+
+  std::shared_ptr<File> find_file(InodeId inode_id) const;
+  Task<Result<LeaseRangeReply>> send_request(InodeId inode_id, const File& file, RangeLeaseAction action,
+                                             ByteRange range);
+  // Returns LeaseRangeReply::incarnation.
+  Task<Result<uint64_t>> lease_range(InodeId inode_id, File& file, RangeLeaseAction action, ByteRange range);
+  Task<> send_release(InodeId inode_id, std::shared_ptr<File> file);
+
+  ShardCaller& caller_;
+  WriteBuffers& buffers_;
+  std::function<TimePoint(InodeId)> get_expiry_time_;
+  absl::btree_map<InodeId, std::shared_ptr<File>> files_;
+  uint64_t open_count_ = 0;
+  TaskGroup releases_;
+};
+
+}  // namespace ridge

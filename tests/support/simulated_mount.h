@@ -1,0 +1,58 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <memory>
+#include <optional>
+
+#include "client/client.h"
+#include "client/namespace/content_leases.h"
+
+namespace ridge {
+
+// Reads and writes one file under range leases, as a mount does. It has no kernel, and so caches nothing.
+struct SimulatedMount final : ExternalCache {
+  explicit SimulatedMount(Client& owner) : client(owner) {}
+
+  Task<> drop_pages(InodeId /*inode_id*/) override { co_return; }
+  // As a mount's refresh does, it waits for a commit in flight.
+  Task<> refresh_size(InodeId inode_id) override {
+    const Result<InodeReply> reply = co_await client.get_namespace().get_inode({}, inode_id);
+    if (reply) co_await client.wait_for_concurrent_commit(reply->attributes);
+  }
+  Task<> flush_leased_writes(InodeId inode_id) override {
+    ++flush_count;
+    return client.flush_leased_writes(inode_id);
+  }
+
+  Task<Status> open_file(Link link) {
+    const uint64_t recall_count = leases.get_recall_count();
+    RIDGE_CO_ASSIGN(OpenFile handle, co_await client.open_file({}, std::move(link), O_RDWR));
+    RIDGE_CO_TRY(co_await leases.add_file(handle.get_cached_attributes(), recall_count, WriteAccess::kWrite));
+    file = std::move(handle);
+    co_return {};
+  }
+  Task<Status> close_file() {
+    leases.remove_file(file->get_inode_id(), /*is_writable=*/true);
+    const Status status = co_await file->close();
+    file.reset();
+    co_return status;
+  }
+  Task<Status> write_bytes(uint64_t offset, std::string_view data) {
+    return leases.get_range_leases().write_bytes(file->get_inode_id(), *file, offset, Bytes::copy_from(data));
+  }
+  Task<Status> append_bytes(std::string_view data) {
+    return leases.get_range_leases().append_bytes(file->get_inode_id(), *file, Bytes::copy_from(data));
+  }
+  Task<Result<ByteChain>> read_bytes(ByteRange range) {
+    RIDGE_CO_TRY(co_await leases.get_range_leases().wait_for_other_writes(file->get_inode_id(), range));
+    co_return co_await file->read(range.begin, range.size());
+  }
+
+  Client& client;
+  std::optional<OpenFile> file;
+  int flush_count = 0;
+  ContentLeases leases{client.get_shard_caller(), client.get_namespace().get_leases(), *this};
+};
+
+}  // namespace ridge
