@@ -21,8 +21,8 @@ bool should_roll_back(ErrorCode code) {
 
 class Converter {
  public:
-  Converter(FileAdmin& admin, const LayoutFetcher& fetcher, InodeId inode_id)
-      : admin_(admin), fetcher_(fetcher), inode_id_(inode_id) {}
+  Converter(FileAdmin& admin, const LayoutFetcher& fetcher, SpaceAdmission& admission, InodeId inode_id)
+      : admin_(admin), fetcher_(fetcher), admission_(admission), inode_id_(inode_id) {}
 
   Task<Result<bool>> convert_file(Policy policy, ConversionOptions options) {
     const Result<bool> result = co_await run_steps(policy, options);
@@ -57,6 +57,7 @@ class Converter {
         RIDGE_CO_TRY(co_await check_plan(layout, std::move(plan)));
         co_return true;
       }
+      if (!claim_) RIDGE_CO_TRY(co_await claim_space(layout, plan));
       const bool is_removal = plan.additions.empty();
       MirrorChange& change = is_removal ? plan.removals.front() : plan.additions.front();
       change.expected_mirrors = get_mirror_set(layout);
@@ -75,6 +76,17 @@ class Converter {
         ErrorCode::kConflict,
         "the conversion did not finish in {} steps, because other commands change the file's mirrors",
         kMaxConversionStepCount);
+  }
+
+  Task<Status> claim_space(const FileLayout& layout, const ConversionPlan& plan) {
+    SpaceAdmission::Demand demand;
+    for (const MirrorChange& addition : plan.additions) {
+      demand.added_bytes += estimate_added_bytes(layout, addition);
+      if (addition.action == MirrorAction::kAddParity) demand.rewritten_bytes += get_allocated_bytes(layout);
+    }
+    demand.frees_space = !plan.removals.empty() || demand.rewritten_bytes > 0;
+    RIDGE_CO_ASSIGN(claim_, co_await admission_.claim_space(demand));
+    co_return {};
   }
 
   // Returns the refusal that `plan` would meet if the file stayed as it is.
@@ -170,15 +182,17 @@ class Converter {
 
   FileAdmin& admin_;
   const LayoutFetcher& fetcher_;
+  SpaceAdmission& admission_;
+  std::unique_ptr<SpaceAdmission::Claim> claim_;
   InodeId inode_id_;
   std::optional<Rollback> rollback_;
 };
 
 }  // namespace
 
-Task<Result<bool>> run_conversion(FileAdmin& admin, const LayoutFetcher& fetcher, InodeId inode_id,
-                                  Policy policy, ConversionOptions options) {
-  co_return co_await Converter(admin, fetcher, inode_id).convert_file(policy, options);
+Task<Result<bool>> run_conversion(FileAdmin& admin, const LayoutFetcher& fetcher, SpaceAdmission& admission,
+                                  InodeId inode_id, Policy policy, ConversionOptions options) {
+  co_return co_await Converter(admin, fetcher, admission, inode_id).convert_file(policy, options);
 }
 
 }  // namespace ridge

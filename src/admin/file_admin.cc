@@ -144,6 +144,7 @@ class FileAdmin::Implementation {
 
   LayoutFetcher fetcher;
   MirrorReader reader{fetcher};
+  SpaceAdmission space_admission{fetcher.get_connection()};
   Semaphore change_permits{kMaxConcurrentChangeCount};
 
  private:
@@ -183,10 +184,22 @@ Task<Result<ChangeMirrorsReply>> FileAdmin::change_mirrors(InodeId inode_id, Mir
   co_return co_await fetcher.get_caller().call_mutation(get_shard_id(inode_id), std::move(request));
 }
 
+Task<Result<ChangeMirrorsReply>> FileAdmin::extend_mirrors(InodeId inode_id, MirrorChange change) {
+  if (change.is_dry_run) co_return co_await change_mirrors(inode_id, std::move(change));
+  SpaceAdmission& admission = implementation_->space_admission;
+  RIDGE_CO_ASSIGN(const FileLayout layout, co_await implementation_->fetcher.fetch_layout(inode_id));
+  auto claim = co_await admission.claim_space({estimate_added_bytes(layout, change)});
+  RIDGE_CO_TRY(claim);
+  Result<ChangeMirrorsReply> reply = co_await change_mirrors(inode_id, std::move(change));
+  if (reply) admission.release_after_reservation(std::move(*claim));
+  co_return reply;
+}
+
 Task<Result<bool>> FileAdmin::convert_mirrors(InodeId inode_id, Policy policy, ConversionOptions options) {
   const LayoutFetcher& fetcher = implementation_->fetcher;
   RIDGE_CO_TRY(validate_policy(policy, count_usable_domains(*fetcher.get_connection().get_map())));
-  co_return co_await run_conversion(*this, fetcher, inode_id, policy, options);
+  co_return co_await run_conversion(*this, fetcher, implementation_->space_admission, inode_id, policy,
+                                    options);
 }
 
 Task<Status> FileAdmin::resync_mirrors(InodeId inode_id, std::vector<MirrorId> only_mirror_ids) {

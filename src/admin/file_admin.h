@@ -69,8 +69,11 @@ class FileAdmin {
 
   // extend, split, delete and set.
   Task<Result<ChangeMirrorsReply>> change_mirrors(InodeId inode_id, MirrorChange change);
+  // change_mirrors() for an addition, which fails with kNoSpace unless the cluster has space for it.
+  Task<Result<ChangeMirrorsReply>> extend_mirrors(InodeId inode_id, MirrorChange change);
   // Gives the file the mirrors of `policy`: adds them, resyncs, and then deletes the old ones, so that it is
   // never less protected than before. Mirrors with nosync stay. Returns false if it already had them.
+  // Concurrent calls wait for each other as far as the free space requires.
   Task<Result<bool>> convert_mirrors(InodeId inode_id, Policy policy, ConversionOptions options = {});
   // Returns once the mirrors hold all that was saved before the call. An empty list means all without nosync.
   Task<Status> resync_mirrors(InodeId inode_id, std::vector<MirrorId> only_mirror_ids = {});

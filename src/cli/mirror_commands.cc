@@ -63,13 +63,13 @@ Task<Status> run_create(FileBatch& batch, const MirrorArguments& arguments) {
   return batch.visit_operands(std::bind_front(create_operand, std::ref(batch), std::cref(arguments)));
 }
 
-// An empty `description` reports the added mirrors.
+// An empty `description` is for an addition, and reports the added mirrors.
 Task<Status> apply_change(FileBatch& batch, const StoreEntry& entry, MirrorChange change,
                           std::string description) {
   change.is_dry_run = batch.get_arguments().is_dry_run;
-  RIDGE_CO_ASSIGN(
-      const ChangeMirrorsReply reply,
-      co_await batch.get_session().get_file_admin().change_mirrors(entry.attributes.inode_id, change));
+  const auto apply = description.empty() ? &FileAdmin::extend_mirrors : &FileAdmin::change_mirrors;
+  RIDGE_CO_ASSIGN(const ChangeMirrorsReply reply,
+                  co_await (batch.get_session().get_file_admin().*apply)(entry.attributes.inode_id, change));
   Json fields = batch.is_json() ? describe_decision(reply) : Json::object();
   if (description.empty()) {
     const std::vector<MirrorId>& ids = reply.added_mirror_ids;

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/connection.h"
+#include "protocol/mirror_messages.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+// Returns the size of the blobs that `change` adds to a file with `layout`.
+uint64_t estimate_added_bytes(const FileLayout& layout, const MirrorChange& change);
+
+// Admits the new mirrors of concurrent calls, in order, as far as the cluster has space for them. A mirror
+// reserves its space at once, so one that never fits would keep all clients from writing.
+class SpaceAdmission {
+ public:
+  struct Demand {
+    uint64_t added_bytes = 0;
+    // A data mirror that gets parity is written again in stripes, and its old blobs are deleted chunk by
+    // chunk.
+    uint64_t rewritten_bytes = 0;
+    // Blobs are deleted afterwards. Such claims together leave half of the free space to writers, but a
+    // single one may also use the resync reserves.
+    bool frees_space = false;
+  };
+
+  // Counts as used space until it is destroyed, which must precede the SpaceAdmission's destruction.
+  class Claim {
+   public:
+    Claim(SpaceAdmission& admission, uint64_t byte_count);
+    Claim(const Claim&) = delete;
+    Claim& operator=(const Claim&) = delete;
+    ~Claim();
+
+   private:
+    SpaceAdmission& admission_;
+    uint64_t byte_count_;
+  };
+
+  explicit SpaceAdmission(ClusterConnection& connection) : connection_(connection) {}
+
+  // Waits for other claims, and for space that is being freed. Fails with kNoSpace if neither makes room.
+  Task<Result<std::unique_ptr<Claim>>> claim_space(Demand demand);
+  // Keeps the claim of an added mirror until the targets' free space shows its reservation.
+  void release_after_reservation(std::unique_ptr<Claim> claim);
+
+ private:
+  // What the cluster reported.
+  struct Measurement {
+    TimePoint expiry_time;
+    uint64_t available_bytes = 0;
+    uint64_t reserve_bytes = 0;
+    uint64_t claimed_bytes = 0;  // Of all claims that existed at its start or were made since.
+    bool is_final = false;       // No claim existed, and no space was being freed.
+  };
+
+  bool has_space(const Demand& demand) const;
+  Task<Status> measure_space(bool should_check_activity);
+
+  ClusterConnection& connection_;
+  Semaphore mutex_{1};
+  Measurement measurement_;
+  uint64_t claimed_bytes_ = 0;
+  TimePoint last_release_time_ = get_time();
+  Condition claim_released_;
+  TaskGroup delayed_releases_;
+};
+
+}  // namespace ridge
