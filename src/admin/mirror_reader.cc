@@ -24,6 +24,18 @@ Result<Mirror> select_mirror(const FileLayout& layout, MirrorId mirror_id, bool 
   return *mirror;
 }
 
+// A stale mirror, and the parity of overwritten bytes, may date from a stricter mode.
+Status check_mirror_access(const Credentials& credentials, const GetLayoutReply& page, MirrorId mirror_id) {
+  const Mirror* mirror = find_mirror(*page.layout, mirror_id);
+  if (credentials.is_prechecked || credentials.user_id == 0 ||
+      credentials.user_id == page.attributes.user_id || mirror == nullptr ||
+      (mirror->kind == MirrorKind::kData && is_mirror_current(*page.layout, *mirror)))
+    return {};
+  return make_error(ErrorCode::kNotPermitted,
+                    "mirror {} may hold earlier contents, which only the file's owner (uid {}) may read",
+                    mirror_id, page.attributes.user_id);
+}
+
 Task<Status> send_zeros(uint64_t byte_count, const FileAdmin::DataSink& sink) {
   for (uint64_t length = 0; byte_count > 0; byte_count -= length) {
     length = std::min(byte_count, kChunkSize);
@@ -117,7 +129,10 @@ Task<Status> MirrorReader::read_mirror(InodeId inode_id, MirrorId mirror_id, boo
                     co_await fetcher_.fetch_page(inode_id, next_index, kReadPageSize));
     RIDGE_CO_ASSIGN(const Mirror mirror,
                     select_mirror(*page.layout, mirror_id, should_allow_stale || first_mirror));
-    if (!first_mirror) first_mirror = mirror;
+    if (!first_mirror) {
+      RIDGE_CO_TRY(check_mirror_access(fetcher_.make_header().credentials, page, mirror_id));
+      first_mirror = mirror;
+    }
     if (mirror.generation != first_mirror->generation ||
         mirror.newest_chunk_generation != first_mirror->newest_chunk_generation) {
       co_return make_error(ErrorCode::kConflict, "mirror {} changed while it was being read", mirror_id);

@@ -8,9 +8,10 @@
 namespace ridge {
 namespace {
 
-Credentials get_command_credentials(Role role) {
+Credentials get_command_credentials(const Identity& identity) {
   Credentials credentials = get_process_credentials();
-  credentials.is_prechecked = role >= Role::kAdmin;
+  credentials.is_prechecked = identity.role >= Role::kAdmin;
+  if (identity.role == Role::kUser) credentials.user_id = identity.user_id;
   return credentials;
 }
 
@@ -53,7 +54,7 @@ Task<Result<std::unique_ptr<Session>>> Session::connect(std::string config_path,
 Session::Session(std::unique_ptr<Client> client, const ConnectionOptions& options)
     : client_(std::move(client)),
       connect_timeout_(options.connect_timeout),
-      credentials_(get_command_credentials(options.key.identity.role)),
+      credentials_(get_command_credentials(options.key.identity)),
       umask_(get_process_umask()),
       file_admin_(client_->get_shard_caller(), credentials_) {}
 

@@ -40,6 +40,8 @@ struct Inode {
   bool is_linkable = false;       // It was created without a name, and has not had one yet.
   InodeId former_directory_id{};  // Where a file without a name was created or last had one.
   uint64_t size_at_unlink = 0;  // Of a file that has lost its last name. Quotas count only its later growth.
+  // The file's data_generation when it last gained readers. Earlier contents are only for its owner.
+  Generation disclosed_generation = 0;
 };
 
 // Returns the directory of the first name, or `former_directory_id`. The root is its own parent.

@@ -1,6 +1,7 @@
 #include "meta/shard.h"
 
 #include "base/simulation_hooks.h"
+#include "layout/earlier_contents.h"
 #include "meta/ancestor_checker.h"
 #include "meta/audit_scope.h"
 #include "meta/intent_locks.h"
@@ -40,14 +41,19 @@ Shard::Shard(Leadership& leadership, ClusterConnection& connection, const ShardO
 
 Shard::~Shard() = default;
 
-void Shard::add_read_capabilities(const Identity& identity, std::vector<Chunk>& chunks) const {
+void Shard::add_read_capabilities(const Identity& identity, uint32_t owner_user_id,
+                                  std::vector<Chunk>& chunks) const {
   if (identity.role != Role::kUser) return;
   for (Chunk& chunk : chunks) {
-    const auto add_capability = [&](const BlobRef& blob) {
-      chunk.capabilities.push_back(
-          {blob.blob_id, capabilities_.issue_read_capability(identity, blob.blob_id)});
+    const auto add_capability = [&](BlobId blob_id) {
+      chunk.capabilities.push_back({blob_id, capabilities_.issue_read_capability(identity, blob_id)});
     };
-    for (const ChunkCopy& copy : chunk.copies) visit_blobs(copy, add_capability);
+    if (identity.user_id == owner_user_id || identity.user_id == 0) {
+      for (const ChunkCopy& copy : chunk.copies)
+        visit_blobs(copy, [&](const BlobRef& blob) { add_capability(blob.blob_id); });
+    } else {
+      std::ranges::for_each(redact_earlier_contents(chunk), add_capability);
+    }
     std::ranges::sort(chunk.capabilities, {}, &ReadCapability::blob_id);
   }
 }

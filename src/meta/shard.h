@@ -74,7 +74,9 @@ class Shard {
   const CapabilityAuthority& get_capabilities() const { return capabilities_; }
   const ReceiptAuthority& get_receipts() const { return receipts_; }
   // Lets a user key read the blobs of `chunks`, so the caller has checked its read access to the file.
-  void add_read_capabilities(const Identity& identity, std::vector<Chunk>& chunks) const;
+  // Only the file's owner gets them for earlier contents, which may date from a stricter mode.
+  void add_read_capabilities(const Identity& identity, uint32_t owner_user_id,
+                             std::vector<Chunk>& chunks) const;
 
   // Runs `body` as one transaction, unless the request already has a stored result, and returns once the
   // result is durable. It stores the result unless is_transient_error() holds. The reply has no ByteChain.

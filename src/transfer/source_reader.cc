@@ -305,7 +305,8 @@ Task<Result<Bytes>> SourceReader::send_request(ClusterConnection& connection, Ta
   const TimePoint start_time = get_time();
   const Result<ReadBlobReply> reply = co_await connection.call_target(target_id, request);
   if (!reply) {
-    if (!is_blob_missing(reply)) monitor.record_failure(target_id);
+    if (!is_blob_missing(reply) && !reply.has_error_code(ErrorCode::kPermissionDenied))
+      monitor.record_failure(target_id);
     co_return reply.error();
   }
   monitor.record_read(request.length, get_time() - start_time);

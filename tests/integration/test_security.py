@@ -56,6 +56,24 @@ def user(shared_cluster: Cluster) -> Iterator[KeyHolder]:
         yield holder
 
 
+def test_only_the_owner_reads_mirrors_with_earlier_contents(shared_cluster, public_directory):
+    owner, reader = create_user(shared_cluster, 1001), create_user(shared_cluster, 1002)
+    path = f"ridge:{public_directory}/file"
+    owner.run("mirror", "create", "-N", 2, "--ec", "2+1", path)
+    owner.run("cp", "-", path, stdin=b"private")
+    owner.run("resync", "wait", path)
+    owner.run("mirror", "set", "--mirror-id", 2, "--flags", "nosync", path)
+    owner.run("cp", "-", path, stdin=b"public")
+    assert reader.run("cat", path).stdout == b"public"
+    assert reader.run("mirror", "read", "--mirror-id", 1, path).stdout == b"public"
+    reader.run("mirror", "verify", path)
+    for mirror_id in (2, 4):
+        command = ("mirror", "read", "--allow-stale", "--mirror-id", mirror_id, path)
+        assert owner.run(*command).stdout == b"private"
+        result = reader.run(*command, exit_code=3)
+        assert result.stdout == b"" and b"only the file's owner" in result.stderr
+
+
 def test_user_key_does_all_ordinary_work(user: KeyHolder, public_directory: str, tmp_path: Path) -> None:
     files = write_files(tmp_path / "tree", 50)
     files["large"] = make_bytes(20 << 20)

@@ -502,7 +502,7 @@ Task<Result<GetLayoutReply>> ContentService::get_layout(const Identity& identity
                                                           std::min(request.chunk_limit, kMaxChunkPageSize));
         reply.layout = redact_layout(context.caller, std::move(inode.contents.layout));
         reply.chunks = std::move(page.chunks);
-        state_.shard.add_read_capabilities(identity, reply.chunks);
+        state_.shard.add_read_capabilities(identity, inode.user_id, reply.chunks);
         reply.end_chunk_index = page.end_index;
         return reply;
       });

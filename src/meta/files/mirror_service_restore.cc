@@ -133,9 +133,11 @@ Result<EmptyReply> MirrorService::restore_snapshot(RequestContext& context, cons
                       "the file or its servers changed while its chunks were being checked");
   RIDGE_TRY(check.status);
   RIDGE_TRY(check_restore_is_needed(state_, context.transaction, inode, *map, check.chunk_indexes));
+  const std::optional<RetainedSnapshot> snapshot = inode.contents.layout.retained_snapshot;
   RIDGE_TRY(edit.get_editor().restore_retained_snapshot(is_large, request.is_dry_run));
   if (request.is_dry_run) return EmptyReply();
   ++restore_count_;
+  inode.mode = get_mode_for_generation(inode, snapshot->generation);
   record_content_change(context.caller, context.now, inode);
   edit.finish_and_store();
   return EmptyReply();

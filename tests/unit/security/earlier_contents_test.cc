@@ -1,0 +1,109 @@
+#include <fcntl.h>
+
+#include "cluster/operator_command.h"
+#include "unit/security/security_fixture.h"
+
+namespace ridge {
+namespace {
+
+constexpr std::string_view kPublicText = "the text that everybody may read";
+
+class EarlierContents : public SecurityFixture {
+ protected:
+  Task<Status> start_with_paused_resync() {
+    RIDGE_CO_TRY(co_await start());
+    RIDGE_CO_TRY(co_await send_operator_command(admin->get_connection(), SetResyncPausedRequest{true}));
+    co_await sleep_for(2s);
+    file_admin.emplace(owner->get_shard_caller(), Credentials{});
+    co_return {};
+  }
+
+  Task<Status> write_text(uint64_t offset, std::string_view text) {
+    RIDGE_CO_ASSIGN(OpenFile file, co_await owner->open_file({}, private_link, O_RDWR));
+    RIDGE_CO_TRY(co_await file.write(offset, Bytes::copy_from(text)));
+    co_return co_await file.close();
+  }
+
+  Task<Status> set_mode(uint32_t mode) {
+    RIDGE_CO_TRY(co_await owner->set_attributes({}, private_id, {.mode = mode}));
+    co_return {};
+  }
+
+  // Returns the server of the newest layer of mirror 1.
+  Task<std::string> get_primary_server() {
+    const Result<GetLayoutReply> reply = co_await get_private_layout(*owner);
+    const TargetId id = reply->chunks.at(0).copies.at(0).layers.back().units.at(0).target_id;
+    co_return get_server_name(*admin->get_connection().get_map(), id);
+  }
+
+  std::optional<FileAdmin> file_admin;
+};
+
+SIMULATION_TEST_F(EarlierContents, OnlyTheOwnerGetsTheBlobsAndChecksumsOfAStaleMirror) {
+  CO_ASSERT_OK(co_await start_with_paused_resync());
+  CO_ASSERT_OK(co_await write_text(0, kPublicText));
+  CO_ASSERT_OK(co_await set_mode(0644));
+  CO_ASSERT_ASSIGN(const GetLayoutReply owner_layout, co_await get_private_layout(*owner));
+  const BlobRef& stale_blob = owner_layout.chunks.at(0).copies.at(1).layers.at(0).units.at(0);
+  const auto read_stale_blob = [&](Client& client, const GetLayoutReply& layout) {
+    const uint64_t capability = find_capability(layout.chunks.at(0).capabilities, stale_blob.blob_id);
+    return client.get_connection().call_target(stale_blob.target_id,
+                                               make_read_request(stale_blob, capability));
+  };
+  EXPECT_OK(co_await read_stale_blob(*owner, owner_layout));
+
+  CO_ASSERT_ASSIGN(const GetLayoutReply layout, co_await get_private_layout(*other_user));
+  EXPECT_ERROR(co_await read_stale_blob(*other_user, layout), ErrorCode::kPermissionDenied);
+  CO_ASSERT_TRUE(!layout.chunks.at(0).retained_copies.empty());
+  visit_blobs(layout.chunks.at(0),
+              [&](const BlobRef& blob) { EXPECT_NE(blob.checksum, stale_blob.checksum); });
+  CO_ASSERT_ASSIGN(const FileContents contents, co_await other_user->get_file({}, private_link));
+  EXPECT_EQ(contents.data.to_string(), kPublicText);
+}
+
+SIMULATION_TEST_F(EarlierContents, StaleMirrorServesItsUnchangedBytesToEveryReader) {
+  CO_ASSERT_OK(co_await start_with_paused_resync());
+  CO_ASSERT_OK(co_await set_mode(0644));
+  CO_ASSERT_OK(co_await write_text(0, "X"));
+  CO_ASSERT_ASSIGN(const GetLayoutReply layout, co_await get_private_layout(*owner));
+  cluster.get_host(get_server_name(*admin->get_connection().get_map(), get_first_blob(layout).target_id))
+      .kill();
+  CO_ASSERT_ASSIGN(const FileContents contents, co_await other_user->get_file({}, private_link, {1, 100}));
+  EXPECT_EQ(contents.data.to_string(), kPrivateText.substr(1));
+}
+
+SIMULATION_TEST_F(EarlierContents, SplitFileIsPrivateOnlyIfItsContentsWere) {
+  for (const bool was_private : {true, false}) {
+    if (was_private) CO_ASSERT_OK(co_await start_with_paused_resync());
+    CO_ASSERT_OK(co_await write_text(0, kPublicText));
+    CO_ASSERT_OK(co_await set_mode(0644));
+    const Link link{kRootInode, fmt::format("split-{}", was_private)};
+    CO_ASSERT_OK(co_await file_admin->change_mirrors(
+        private_id,
+        {.action = MirrorAction::kSplit, .mirror_id = MirrorId{was_private ? 2U : 3U}, .new_link = link}));
+    CO_ASSERT_ASSIGN(const FileContents contents, co_await owner->get_file({}, link));
+    EXPECT_EQ(contents.data.to_string(), was_private ? kPrivateText : kPublicText);
+    EXPECT_EQ(contents.attributes.mode, was_private ? 0600 : 0644);
+    CO_ASSERT_OK(co_await file_admin->change_mirrors(private_id,
+                                                     {.action = MirrorAction::kAddDataMirrors, .count = 1}));
+    CO_ASSERT_OK(co_await file_admin->resync_mirrors(private_id));
+  }
+}
+
+SIMULATION_TEST_F(EarlierContents, RestoreOfPrivateContentsMakesTheFilePrivate) {
+  CO_ASSERT_OK(co_await start_with_paused_resync());
+  CO_ASSERT_OK(co_await write_text(0, kPublicText));
+  CO_ASSERT_OK(co_await set_mode(0644));
+  const std::string server_name = co_await get_primary_server();
+  cluster.wipe_node(server_name);
+  CO_ASSERT_OK(co_await send_operator_command(admin->get_connection(),
+                                              ChangeServerRequest{server_name, ServerAction::kFail}));
+  co_await sleep_for(5s);
+  CO_ASSERT_OK(co_await file_admin->restore_file(private_id));
+  CO_ASSERT_ASSIGN(const FileContents contents, co_await owner->get_file({}, private_link));
+  EXPECT_EQ(contents.data.to_string(), kPrivateText);
+  EXPECT_ERROR(co_await other_user->get_file({}, private_link), ErrorCode::kPermissionDenied);
+}
+
+}  // namespace
+}  // namespace ridge
