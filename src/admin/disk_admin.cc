@@ -44,7 +44,7 @@ Task<Status> detach_disk(ClusterConnection& connection, std::string server_name,
   for (const TargetReport& target : status.targets) {
     if (target.directory != directory || get_server_name(status.map, target.id) != server_name) continue;
     RIDGE_CO_TRY(co_await send_operator_command(
-        connection, ChangeServerRequest{server_name, ServerAction::kFail, target.id}));
+        connection, ChangeServerRequest{server_name, ServerAction::kDetach, target.id}));
   }
   co_return {};
 }

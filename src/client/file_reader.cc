@@ -12,8 +12,8 @@ constexpr uint32_t kSeekPageSize = 64;
 constexpr ChunkIndex kExtraChunkCount = 7;
 // How often a read starts again at once, and past its timeout, because the layout has changed.
 constexpr int kMaxLayoutChangeCount = 16;
-// A target that was declared failed rarely returns, so a long `unavailable_timeout` would only delay the
-// error.
+// For blobs that are missing on their disks, or whose disks were declared lost. A long `unavailable_timeout`
+// would only delay the error.
 constexpr Duration kLostChunkTimeout = 3s;
 // The factor on `unavailable_timeout` for servers that are up, but too busy to answer.
 constexpr int kBusyTimeoutFactor = 4;
@@ -25,6 +25,18 @@ Task<> store_data(Task<Result<ByteChain>> task, std::optional<Result<ByteChain>>
 Task<> hold_permit(Semaphore::Permit permit) {
   co_await sleep_for(100ms);
   permit = {};
+}
+
+// True if a blob is on a failed target that nobody has declared lost, such as a detached disk.
+bool may_regain_blobs(const Chunk& chunk, const ClusterMap& map) {
+  bool may_regain = false;
+  for (const ChunkCopy& copy : chunk.copies) {
+    visit_blobs(copy, [&](const BlobRef& blob) {
+      const TargetInfo* target = map.find_target(blob.target_id);
+      may_regain |= target != nullptr && target->state == TargetState::kFailed && !target->is_declared_lost;
+    });
+  }
+  return may_regain;
 }
 
 // Returns the first offset in `range` that is data, or a hole.
@@ -183,8 +195,10 @@ Duration FileReader::get_failure_timeout(const LayoutView& view, ByteRange range
   const Duration timeout = context_.options.unavailable_timeout;
   bool has_all_sources = true;
   for (const Chunk* chunk : view.find_chunks(range)) {
-    if (chunk->flags.is_lost) return std::min(timeout, kLostChunkTimeout);
-    const ChunkHealth health = assess_chunk(view.get_layout(), *chunk, *context_.connection->get_map());
+    const ClusterMap& map = *context_.connection->get_map();
+    const ChunkHealth health = assess_chunk(view.get_layout(), *chunk, map);
+    if (chunk->flags.is_lost && !health.lost_ranges.empty() && !may_regain_blobs(*chunk, map))
+      return std::min(timeout, kLostChunkTimeout);
     has_all_sources &= health.lost_ranges.empty() && health.unavailable_ranges.empty();
   }
   return has_all_sources ? kBusyTimeoutFactor * timeout : timeout;

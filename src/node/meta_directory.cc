@@ -10,7 +10,7 @@ namespace ridge {
 namespace {
 
 constexpr std::string_view kMagic = "RidgeFS metadata node";
-constexpr Duration kDeletionCheckInterval = 2s;
+constexpr Duration kDirectoryCheckInterval = 2s;
 
 struct IdentityFile {
   std::string magic;
@@ -70,7 +70,7 @@ Task<Result<MetaIdentity>> load_identity(const MetaNodeOptions& options, std::st
   co_return identity;
 }
 
-Task<Result<MetaIdentity>> join_cluster(const MetaNodeOptions& options) {
+Task<Result<MetaIdentity>> join_cluster(const MetaNodeOptions& options, const MetaDirectory& directory) {
   RIDGE_CO_ASSIGN(const std::string existing_entry, co_await find_existing_entry(options.data_directory));
   if (!existing_entry.empty()) {
     co_return make_error(
@@ -88,12 +88,44 @@ Task<Result<MetaIdentity>> join_cluster(const MetaNodeOptions& options) {
   const RegisterMetaNodeRequest request{.name = options.node.name,
                                         .address = options.node.address,
                                         .join_nonce = get_runtime().get_random()() | 1,
-                                        .max_format_version = options.node.max_format_version};
+                                        .max_format_version = options.node.max_format_version,
+                                        .data_directory = options.data_directory,
+                                        .mount_point = directory.mount_point};
   RIDGE_CO_ASSIGN(const RegisterMetaNodeReply reply, co_await register_with_root(*connection, request));
   const ClusterMap& map = *connection->get_map();
   const MetaIdentity identity{map.cluster_id, reply.id, map.meta_thread_count};
+  RIDGE_CO_TRY(co_await check_directory_identity(options, directory));
   RIDGE_CO_TRY(co_await write_identity(options, identity));
   co_return identity;
+}
+
+// The cluster may be waiting for the node's disk, so a mount of that disk must end the wait for the cluster.
+Task<Result<MetaIdentity>> join_unless_mounted(const MetaNodeOptions& options,
+                                               const MetaDirectory& directory) {
+  std::optional<Result<MetaIdentity>> identity;
+  Event finished;
+  TaskGroup tasks;
+  tasks.spawn(store_result(join_cluster(options, directory), identity, &finished));
+  while (!co_await finished.wait_until(get_time() + kDirectoryCheckInterval))
+    RIDGE_CO_TRY(co_await check_directory_identity(options, directory));
+  co_return *identity;
+}
+
+Task<Result<MetaDirectory>> try_open_directory(const MetaNodeOptions& options) {
+  FileSystem& file_system = get_runtime().get_file_system();
+  MetaDirectory directory;
+  RIDGE_CO_ASSIGN(directory.lock_file, co_await lock_directory(options.data_directory));
+  RIDGE_CO_ASSIGN(directory.inode_identity, co_await file_system.get_identity(options.data_directory, "."));
+  RIDGE_CO_ASSIGN(directory.mount_point, co_await file_system.find_mount_point(options.data_directory));
+  const Result<std::string> contents = co_await read_whole_file(get_identity_path(options));
+  if (contents.has_error_code(ErrorCode::kNotFound)) {
+    RIDGE_CO_ASSIGN(directory.identity, co_await join_unless_mounted(options, directory));
+  } else {
+    RIDGE_CO_TRY(contents);
+    RIDGE_CO_ASSIGN(directory.identity, co_await load_identity(options, *contents));
+  }
+  RIDGE_CO_TRY(validate_meta_address(options.node.address, directory.identity.thread_count));
+  co_return directory;
 }
 
 }  // namespace
@@ -126,17 +158,11 @@ Task<Status> format_meta_directory(const MetaNodeOptions& options, ClusterFormat
 
 Task<Result<MetaDirectory>> open_meta_directory(const MetaNodeOptions& options) {
   RIDGE_CO_TRY(validate_node_name(options.node.name));
-  MetaDirectory directory;
-  RIDGE_CO_ASSIGN(directory.lock_file, co_await lock_directory(options.data_directory));
-  const Result<std::string> contents = co_await read_whole_file(get_identity_path(options));
-  if (contents.has_error_code(ErrorCode::kNotFound)) {
-    RIDGE_CO_ASSIGN(directory.identity, co_await join_cluster(options));
-  } else {
-    RIDGE_CO_TRY(contents);
-    RIDGE_CO_ASSIGN(directory.identity, co_await load_identity(options, *contents));
+  for (;;) {
+    Result<MetaDirectory> directory = co_await try_open_directory(options);
+    if (!directory.has_error_code(ErrorCode::kConflict)) co_return directory;
+    spdlog::warn("{}", directory.error().message);
   }
-  RIDGE_CO_TRY(validate_meta_address(options.node.address, directory.identity.thread_count));
-  co_return directory;
 }
 
 Task<> announce_lost_log(const MetaNodeOptions& options, uint32_t thread_index) {
@@ -154,10 +180,21 @@ Task<Result<std::unique_ptr<KeyValueStore>>> open_thread_store(const MetaNodeOpt
   co_return co_await open_store(get_store_directory(options, thread_index));
 }
 
-Task<Status> watch_for_deletion(const MetaNodeOptions& options, uint32_t thread_index) {
+Task<Status> check_directory_identity(const MetaNodeOptions& options, const MetaDirectory& directory) {
+  const auto identity = co_await get_runtime().get_file_system().get_identity(options.data_directory, ".");
+  if (!identity || *identity == directory.inode_identity) co_return {};
+  co_return make_error(
+      ErrorCode::kConflict,
+      "{} was mounted over, unmounted or replaced while the node ran, so the node must start again",
+      options.data_directory);
+}
+
+Task<Status> watch_directory(const MetaNodeOptions& options, const MetaDirectory& directory,
+                             uint32_t thread_index) {
   FileSystem& file_system = get_runtime().get_file_system();
   for (;;) {
-    co_await sleep_for(kDeletionCheckInterval);
+    co_await sleep_for(kDirectoryCheckInterval);
+    RIDGE_CO_TRY(co_await check_directory_identity(options, directory));
     if ((co_await file_system.open(get_identity_path(options), {})).has_error_code(ErrorCode::kNotFound))
       break;
     const auto names = co_await file_system.list_directory(get_log_directory(options, thread_index));

@@ -26,6 +26,8 @@ struct MetaIdentity {
 struct MetaDirectory {
   MetaIdentity identity;
   std::unique_ptr<DiskFile> lock_file;
+  std::pair<uint64_t, uint64_t> inode_identity;  // Of the directory that was locked.
+  std::string mount_point;
 };
 
 // See format_meta_node().
@@ -51,8 +53,12 @@ std::string get_log_directory(const MetaNodeOptions& options, uint32_t thread_in
 // Returns the replicas that `map` assigns to the shard.
 std::vector<GroupMember> get_group_members(const ClusterMap& map, ShardId shard_id);
 
-// Returns once the node's identity or the thread's log has been deleted. Writes to the open files would still
-// succeed, but not survive a restart.
-Task<Status> watch_for_deletion(const MetaNodeOptions& options, uint32_t thread_index);
+// Fails with kConflict if the path no longer leads to `directory`, as after a mount or an unmount.
+Task<Status> check_directory_identity(const MetaNodeOptions& options, const MetaDirectory& directory);
+
+// Returns once that check fails, or the node's identity or the thread's log has been deleted. Writes to the
+// open files would still succeed, but not survive a restart.
+Task<Status> watch_directory(const MetaNodeOptions& options, const MetaDirectory& directory,
+                             uint32_t thread_index);
 
 }  // namespace ridge

@@ -22,11 +22,11 @@ constexpr Duration kMaxReadErrorTime = 60s;
 
 class MetaThread {
  public:
-  MetaThread(const MetaNodeOptions& options, const MetaIdentity& identity, uint32_t thread_index,
+  MetaThread(const MetaNodeOptions& options, const MetaDirectory& directory, uint32_t thread_index,
              std::unique_ptr<Listener> listener, std::unique_ptr<KeyValueStore> store,
              const std::optional<MetaDiskMonitor>& disk_monitor)
       : options_(options),
-        identity_(identity),
+        directory_(directory),
         disk_monitor_(disk_monitor),
         thread_index_(thread_index),
         address_(get_thread_address(options.node.address, thread_index)),
@@ -56,7 +56,7 @@ class MetaThread {
     Event finished;
     TaskGroup tasks;
     tasks.spawn(store_result(serve_requests(), status, &finished));
-    tasks.spawn(store_result(watch_for_deletion(options_, thread_index_), status, &finished));
+    tasks.spawn(store_result(watch_directory(options_, directory_, thread_index_), status, &finished));
     tasks.spawn(store_result(replica_host_->wait_for_failure(), disk_error, &finished));
     tasks.spawn(refill_start_reserve(get_thread_directory(options_, thread_index_), identity_.thread_count));
     if (is_store_replaced) tasks.spawn(remove_damaged_store(options_, thread_index_));
@@ -139,7 +139,9 @@ class MetaThread {
     const RegisterMetaNodeRequest request{.name = options_.node.name,
                                           .address = address_,
                                           .id = identity_.node_id,
-                                          .max_format_version = options_.node.max_format_version};
+                                          .max_format_version = options_.node.max_format_version,
+                                          .data_directory = options_.data_directory,
+                                          .mount_point = directory_.mount_point};
     RIDGE_CO_TRY(co_await register_with_root(*connection_, request));
     spdlog::info("metadata node {} (id {}) serves {} threads from {}", request.name, request.id,
                  identity_.thread_count, format_address(address_));
@@ -222,7 +224,8 @@ class MetaThread {
   }
 
   const MetaNodeOptions& options_;
-  const MetaIdentity& identity_;
+  const MetaDirectory& directory_;
+  const MetaIdentity& identity_ = directory_.identity;
   const std::optional<MetaDiskMonitor>& disk_monitor_;
   uint32_t thread_index_;
   Address address_;
@@ -267,11 +270,12 @@ Task<Result<std::unique_ptr<KeyValueStore>>> open_verified_store(const MetaNodeO
 
 }  // namespace
 
-Task<Status> run_meta_thread(const MetaNodeOptions& options, const MetaIdentity& identity,
+Task<Status> run_meta_thread(const MetaNodeOptions& options, const MetaDirectory& directory,
                              uint32_t thread_index, StoreOpener open_store, bool should_verify_store) {
   std::optional<MetaDiskMonitor> disk_monitor;
-  if (thread_index == 0) disk_monitor.emplace(options.data_directory, identity.thread_count);
+  if (thread_index == 0) disk_monitor.emplace(options.data_directory, directory.identity.thread_count);
   for (Backoff backoff(100ms, 2s);; co_await backoff.wait()) {
+    RIDGE_CO_TRY(co_await check_directory_identity(options, directory));
     if (const Status status = co_await release_start_reserve(get_thread_directory(options, thread_index));
         !status)
       spdlog::debug("{}", status.error().message);
@@ -280,7 +284,7 @@ Task<Status> run_meta_thread(const MetaNodeOptions& options, const MetaIdentity&
     Status status = store ? Status() : store.error();
     if (store) {
       RIDGE_CO_ASSIGN(auto listener, co_await listen_for_thread(options.node, thread_index));
-      MetaThread thread(options, identity, thread_index, std::move(listener), std::move(*store),
+      MetaThread thread(options, directory, thread_index, std::move(listener), std::move(*store),
                         disk_monitor);
       status = co_await thread.run(is_store_replaced);
     }

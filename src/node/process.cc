@@ -185,7 +185,7 @@ Status run_meta_node(const MetaNodeOptions& options, BackgroundTaskFactory creat
         const RocksDbOptions store_options{
             .block_cache_bytes = options.cache_bytes / identity.thread_count,
             .handle_read_failure = std::bind_front(restart_after_read_failure, thread_index)};
-        return run_meta_thread(options, identity, thread_index,
+        return run_meta_thread(options, directory, thread_index,
                                std::bind_front(open_real_store, store_options),
                                suspect_thread != nullptr && suspect_thread == std::to_string(thread_index));
       },
@@ -194,15 +194,14 @@ Status run_meta_node(const MetaNodeOptions& options, BackgroundTaskFactory creat
 
 Status run_storage_server(const StorageServerOptions& options, BackgroundTaskFactory create_task) {
   RIDGE_ASSIGN(const uint32_t thread_count, get_storage_thread_count(options));
-  std::atomic<size_t> failed_disk_count = 0;
+  ServerDisks disks(options);
   ExitWatchdog watchdog;
-  const Status status = ThreadGroup(options.node, std::bind_front(&ExitWatchdog::start_timer, &watchdog))
-                            .run(
-                                thread_count,
-                                [&](uint32_t thread_index) {
-                                  return run_storage_thread(options, thread_index, failed_disk_count);
-                                },
-                                create_task);
+  const Status status =
+      ThreadGroup(options.node, std::bind_front(&ExitWatchdog::start_timer, &watchdog))
+          .run(
+              thread_count,
+              [&](uint32_t thread_index) { return run_storage_thread(options, thread_index, disks); },
+              create_task);
   return ignore_interruption(status);
 }
 

@@ -25,7 +25,7 @@ const std::string& get_domain_name(const StorageServerOptions& options) {
   return options.failure_domain.empty() ? options.node.name : options.failure_domain;
 }
 
-// A disk that is not mounted gives kPermissionDenied, because root owns its mount point.
+// A disk that is not mounted gives kPermissionDenied if root owns its mount point, and otherwise kNotFound.
 bool is_disk_failure(ErrorCode code) {
   return code == ErrorCode::kIo || code == ErrorCode::kCorrupt || code == ErrorCode::kPermissionDenied ||
          code == ErrorCode::kNoSpace || code == ErrorCode::kBusy || code == ErrorCode::kNotFound;
@@ -33,18 +33,14 @@ bool is_disk_failure(ErrorCode code) {
 
 class StorageThread {
  public:
-  StorageThread(const StorageServerOptions& options, std::unique_ptr<Listener> listener,
-                std::atomic<size_t>& failed_disk_count)
+  StorageThread(const StorageServerOptions& options, std::unique_ptr<Listener> listener, ServerDisks& disks)
       : options_(options),
-        failed_disk_count_(failed_disk_count),
+        disks_(disks),
         server_(std::move(listener), options.node.cluster_secret, options.node.transport),
         registration_{.server_name = options.node.name,
                       .domain_name = get_domain_name(options),
                       .address = {options.node.address.host, server_.get_local_address().port},
-                      .max_format_version = options.node.max_format_version} {
-    for (const TargetOptions& target : options.targets)
-      registration_.server_directories.push_back(target.directory);
-  }
+                      .max_format_version = options.node.max_format_version} {}
 
   Task<Status> run(uint32_t thread_index, uint32_t thread_count) {
     for (size_t index = thread_index; index < options_.targets.size(); index += thread_count) {
@@ -53,7 +49,7 @@ class StorageThread {
       // The segment caches of a thread get half as many descriptors as its outgoing connections.
       target.max_cached_segment_count = get_runtime().get_network().get_connection_limit() / 2 /
                                         divide_rounding_up(options_.targets.size(), thread_count);
-      supervisors_.emplace_back(std::move(target), options_.node.cluster_secret.cluster_id,
+      supervisors_.emplace_back(std::move(target), options_.node.cluster_secret.cluster_id, disks_,
                                 std::bind_front(&StorageThread::start_target, this));
     }
     // Each target starts by itself, so that a disk that hangs does not delay the others.
@@ -100,8 +96,7 @@ class StorageThread {
       while (get_time() < next_registration_time_)
         co_await target_started_.wait_until(next_registration_time_);
       next_registration_time_ = get_time() + kProbeTimeout;
-      RegisterTargetsRequest request = registration_;
-      request.targets = list_running_targets();
+      const RegisterTargetsRequest request = make_registration(list_running_targets());
       if (!request.targets.empty()) RIDGE_CO_TRY(co_await register_with_root(*connection_, request));
     }
   }
@@ -113,7 +108,7 @@ class StorageThread {
     if (status) co_return;
     if (options_.targets.size() == 1 || !is_disk_failure(status.error().code)) co_return stop_thread(status);
     spdlog::error("running without the target {}: {}", supervisor.get_directory(), status.error().message);
-    if (++failed_disk_count_ < options_.targets.size()) co_return;
+    if (disks_.record_failed_start()) co_return;
     stop_thread(add_context(status.error(),
                             fmt::format("none of the {} targets can be opened", options_.targets.size())));
   }
@@ -122,8 +117,7 @@ class StorageThread {
     server_.revoke_keys(target.get_revoked_key_ids());
     co_await connected_.wait();
     RIDGE_CO_TRY(check_disk_is_unique(directory, target));
-    RegisterTargetsRequest request = registration_;
-    request.targets = {{directory, target.get_disk_id(), target.get_id()}};
+    const RegisterTargetsRequest request = make_registration({describe_disk(directory, target)});
     RIDGE_CO_ASSIGN(const RegisterTargetsReply reply, co_await register_with_root(*connection_, request));
     if (reply.target_ids.size() != 1) {
       co_return make_error(ErrorCode::kProtocol, "the root group returned {} ids for one target",
@@ -141,6 +135,13 @@ class StorageThread {
     co_return {};
   }
 
+  RegisterTargetsRequest make_registration(std::vector<TargetRegistration> targets) const {
+    RegisterTargetsRequest request = registration_;
+    request.server_disks = disks_.list_disks();
+    request.targets = std::move(targets);
+    return request;
+  }
+
   Status check_disk_is_unique(const std::string& directory, const Target& target) const {
     for (const TargetRegistration& running : list_running_targets()) {
       if (running.disk_id == target.get_disk_id())
@@ -154,7 +155,7 @@ class StorageThread {
     std::vector<TargetRegistration> targets;
     for (const TargetSupervisor& supervisor : supervisors_) {
       if (const Target* target = supervisor.get_target())
-        targets.push_back({supervisor.get_directory(), target->get_disk_id(), target->get_id()});
+        targets.push_back(describe_disk(supervisor.get_directory(), *target));
     }
     return targets;
   }
@@ -163,7 +164,8 @@ class StorageThread {
     const auto supervisor = std::ranges::find(supervisors_, directory, &TargetSupervisor::get_directory);
     if (supervisor != supervisors_.end()) return &*supervisor;
     return make_error(ErrorCode::kNotDirectory, "{} has no target directory {:?}; its directories are {}",
-                      options_.node.name, directory, fmt::join(registration_.server_directories, ", "));
+                      options_.node.name, directory,
+                      fmt::join(options_.targets | std::views::transform(&TargetOptions::directory), ", "));
   }
 
   Task<Result<EmptyReply>> apply_revocations(const Identity& caller, ApplyRevocationsRequest request) {
@@ -224,10 +226,10 @@ class StorageThread {
   Event stopped_;
   Status exit_status_;
   size_t starting_disk_count_ = 0;
-  std::atomic<size_t>& failed_disk_count_;
+  ServerDisks& disks_;
   RpcServer server_;
   RevocationService revocation_service_{server_};
-  RegisterTargetsRequest registration_;  // Without targets.
+  RegisterTargetsRequest registration_;  // Without disks.
   std::unique_ptr<ClusterConnection> connection_;
   std::optional<RevocationFollower> revocations_;
   std::deque<TargetSupervisor> supervisors_;
@@ -253,10 +255,10 @@ Result<uint32_t> get_storage_thread_count(const StorageServerOptions& options) {
 }
 
 Task<Status> run_storage_thread(const StorageServerOptions& options, uint32_t thread_index,
-                                std::atomic<size_t>& failed_disk_count) {
+                                ServerDisks& disks) {
   RIDGE_CO_ASSIGN(const uint32_t thread_count, get_storage_thread_count(options));
   RIDGE_CO_ASSIGN(auto listener, co_await listen_for_thread(options.node, thread_index));
-  StorageThread thread(options, std::move(listener), failed_disk_count);
+  StorageThread thread(options, std::move(listener), disks);
   co_return co_await thread.run(thread_index, thread_count);
 }
 

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <atomic>
-
-#include "node/options.h"
+#include "node/server_disks.h"
 
 namespace ridge {
 
@@ -13,8 +11,8 @@ Result<uint32_t> get_storage_thread_count(const StorageServerOptions& options);
 // count is `thread_index`. Cancel it to stop it. `options` outlives the task.
 //
 // A server with several targets goes on without one that is damaged or unreadable. Its threads share
-// `failed_disk_count`, and one of them fails if no target is left. The task returns only with an error.
+// `disks`, and one of them fails if no target is left. The task returns only with an error.
 Task<Status> run_storage_thread(const StorageServerOptions& options, uint32_t thread_index,
-                                std::atomic<size_t>& failed_disk_count);
+                                ServerDisks& disks);
 
 }  // namespace ridge

@@ -1,5 +1,7 @@
 #include "node/target_supervisor.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/simulation_hooks.h"
 #include "node/server_connection.h"
 
@@ -14,6 +16,10 @@ constexpr Duration kIntervalResetTime = 24h;
 
 }  // namespace
 
+TargetRegistration describe_disk(const std::string& directory, const Target& target) {
+  return {directory, target.get_disk_id(), target.get_id(), target.get_mount_point()};
+}
+
 Task<Status> TargetSupervisor::attach_disk() {
   const Semaphore::Permit lock = co_await command_mutex_.acquire();
   if (target_) co_return {};
@@ -27,7 +33,7 @@ Task<Status> TargetSupervisor::attach_disk() {
 Task<> TargetSupervisor::detach_disk() {
   const Semaphore::Permit lock = co_await command_mutex_.acquire();
   recovery_task_.cancel_all();
-  target_.reset();
+  close_target();
   is_detached_ = true;
   spdlog::info("closed the target in {}", options_.directory);
 }
@@ -39,11 +45,19 @@ Task<Status> TargetSupervisor::open_target(bool may_format) {
   // The opening may have read only from the page cache.
   if (!may_format && co_await target->is_disk_dead())
     co_return make_error(ErrorCode::kIo, "the disk of {} fails reads", options_.directory);
+  disks_.set_disk(describe_disk(options_.directory, *target));
+  absl::Cleanup close_after_failure = [this] { close_target(); };
   RIDGE_CO_TRY(co_await start_target_(options_.directory, *target));
+  std::move(close_after_failure).Cancel();
   target_ = std::move(target);
   // A recovery may have dropped blobs, so the next opening must change TargetStatus::damage_sequence.
   options_.first_damage_sequence += uint64_t{1} << 32;
   co_return {};
+}
+
+void TargetSupervisor::close_target() {
+  target_.reset();
+  disks_.set_disk({options_.directory});
 }
 
 Task<> TargetSupervisor::recover_from_errors() {
@@ -55,7 +69,7 @@ Task<> TargetSupervisor::recover_from_errors() {
       co_await sleep_for(kMinCheckInterval);
       if (target_ && co_await target_->is_disk_dead()) {
         spdlog::error("closed the target in {}: its disk is absent, or fails reads", options_.directory);
-        target_.reset();
+        close_target();
       }
       // After a failed listing, the next check tries again.
       if (target_) std::ignore = co_await target_->check_segments();
@@ -64,7 +78,7 @@ Task<> TargetSupervisor::recover_from_errors() {
       const bool is_writable_again =
           !target_->get_status().write_failure.empty() && co_await target_->test_disk();
       if (!is_writable_again && !co_await target_->can_recover_more_blobs()) continue;
-      target_.reset();
+      close_target();
     }
     if (!co_await open_target(false)) continue;
     RIDGE_RECORD_BRANCH("target opened again");

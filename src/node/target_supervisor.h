@@ -2,10 +2,13 @@
 
 #include <functional>
 
+#include "node/server_disks.h"
 #include "runtime/task_group.h"
 #include "storage/target.h"
 
 namespace ridge {
+
+TargetRegistration describe_disk(const std::string& directory, const Target& target);
 
 // Keeps the target of one directory running. It opens the target again once its disk works after an error.
 class TargetSupervisor {
@@ -13,8 +16,11 @@ class TargetSupervisor {
   // Registers an open target, and starts it.
   using Starter = std::function<Task<Status>(const std::string& directory, Target&)>;
 
-  TargetSupervisor(TargetOptions options, uint64_t cluster_id, Starter start_target)
-      : options_(std::move(options)), cluster_id_(cluster_id), start_target_(std::move(start_target)) {}
+  TargetSupervisor(TargetOptions options, uint64_t cluster_id, ServerDisks& disks, Starter start_target)
+      : options_(std::move(options)),
+        cluster_id_(cluster_id),
+        disks_(disks),
+        start_target_(std::move(start_target)) {}
 
   // Opens and starts the target unless it runs, and formats an empty directory. After a failure it keeps
   // trying in the background, but never formats: the directory may be the mount point of a missing disk.
@@ -28,10 +34,12 @@ class TargetSupervisor {
 
  private:
   Task<Status> open_target(bool may_format);
+  void close_target();
   Task<> recover_from_errors();
 
   TargetOptions options_;
   uint64_t cluster_id_;
+  ServerDisks& disks_;
   Starter start_target_;
   Semaphore command_mutex_{1};
   bool is_detached_ = false;

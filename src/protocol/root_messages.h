@@ -49,7 +49,8 @@ struct GetMapRequest {
 struct TargetRegistration {
   std::string directory;
   uint64_t disk_id = 0;
-  TargetId id{};  // Zero if the disk has none yet.
+  TargetId id{};            // Zero if the disk has none yet.
+  std::string mount_point;  // Of the file system of `directory`.
 };
 
 struct RegisterTargetsReply {
@@ -59,9 +60,10 @@ struct RegisterTargetsReply {
 };
 
 // Registers the targets of one thread of a storage server, and makes the root group probe it at once. A
-// target is kUp only after a probe. Targets of the server whose directory is gone or holds another disk
-// become kFailed. A retry returns the same ids. Errors: kAlreadyExists if a running process has the name or a
-// disk; kRefused if a disk is unknown or is from another failure domain.
+// target is kUp only after a probe. Once each directory of the server holds an open disk, the server's other
+// targets become kFailed. A retry returns the same ids. Errors: kAlreadyExists if a running process has the
+// name or a disk; kRefused if a disk is unknown or is from another failure domain; kNotFound for a new disk
+// that may be the bare mount point of a known one.
 struct RegisterTargetsRequest {
   static constexpr MethodId kMethod = 201;
   static constexpr Role kMinimumRole = Role::kServer;
@@ -70,9 +72,25 @@ struct RegisterTargetsRequest {
   std::string server_name;
   std::string domain_name;
   Address address;
-  std::vector<std::string> server_directories;  // Of all threads.
+  // One for each directory of all threads. `disk_id` is zero while the directory has no open disk.
+  std::vector<TargetRegistration> server_disks;
   std::vector<TargetRegistration> targets;
   uint32_t max_format_version = kMaxFormatVersion;  // kProtocol if the cluster's version is higher.
+};
+
+struct RecordDamageReply {
+  std::vector<BlobId>
+      blob_ids;  // The last TargetStatus::unrecorded_blob_ids that the root group has committed.
+};
+
+// From a target that cannot write its list of damaged blobs. The root group probes it and commits the answer
+// before it replies. Safe to retry.
+struct RecordDamageRequest {
+  static constexpr MethodId kMethod = 277;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = RecordDamageReply;
+
+  TargetId target_id{};
 };
 
 // From a restored shard: what its change log says about the targets. The ids up to `target_count` are
@@ -106,6 +124,8 @@ struct RegisterMetaNodeRequest {
   MetaNodeId id{};                                  // Zero for an empty disk.
   uint64_t join_nonce = 0;                          // Random and nonzero if `id` is zero.
   uint32_t max_format_version = kMaxFormatVersion;  // kProtocol if the cluster's version is higher.
+  std::string data_directory;
+  std::string mount_point;  // Of the file system of `data_directory`.
 };
 
 struct TargetReport {
@@ -178,6 +198,7 @@ enum class ServerAction : uint8_t {
   kEnable,  // Undoes the others.
   // kFail for drained targets, and reports leave them out for as long as they stay failed.
   kRemove,
+  kDetach,  // kFail without TargetInfo::is_declared_lost, because the disk may be attached again.
 };
 
 // An OperatorCommand. Errors: kNotFound; kRefused for the removal of a target that may have blobs.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/map_changes.h"
+#include "root/disk_presence.h"
 #include "root/probing.h"
 #include "root/replica_placement.h"
 
@@ -38,6 +39,7 @@ Task<Result<RegisterMetaNodeReply>> MetaMembership::register_node(const Identity
     co_return make_error(ErrorCode::kAlreadyExists, "the metadata node {} is already running at {}",
                          node.name, format_address(node.address));
   }
+  if (request.id == MetaNodeId{}) RIDGE_CO_TRY(check_disk_is_mounted(request));
   RIDGE_CO_TRY(
       check_format_version("the cluster", state_.get_header().format_version, request.max_format_version));
   const MetaNodeId id = apply_registration(request);
@@ -77,6 +79,20 @@ std::vector<MetaNodeId> MetaMembership::find_predecessors(const RegisterMetaNode
   return ids;
 }
 
+Status MetaMembership::check_disk_is_mounted(const RegisterMetaNodeRequest& request) const {
+  for (const MetaNodeId id : find_predecessors(request)) {
+    const MetaNodeRecord& node = state_.get_meta_node(id);
+    if (node.data_directory != request.data_directory ||
+        !is_mounted_above(request.mount_point, node.mount_point))
+      continue;
+    return make_error(ErrorCode::kNotFound,
+                      "{} is empty and on the file system at {}, but the disk of {} was mounted at {}; mount "
+                      "that disk or its replacement, or configure another data_directory",
+                      request.data_directory, request.mount_point, node.info.name, node.mount_point);
+  }
+  return {};
+}
+
 MetaNodeId MetaMembership::apply_registration(const RegisterMetaNodeRequest& request) {
   const MetaNodeId known_id = find_registered_id(request);
   const MetaNodeId id = known_id != MetaNodeId{} ? known_id : state_.get_next_meta_node_id();
@@ -92,6 +108,8 @@ MetaNodeId MetaMembership::apply_registration(const RegisterMetaNodeRequest& req
   node.info.name = request.name;
   node.info.address = request.address;
   node.info.max_format_version = request.max_format_version;
+  node.data_directory = request.data_directory;
+  node.mount_point = request.mount_point;
   // A node that was replaced and returns with its old disk is in turn its successor's replacement.
   node.info.is_removed = false;
   if (is_joining) {

@@ -23,6 +23,8 @@ class MetaMembership {
   MetaNodeId find_registered_id(const RegisterMetaNodeRequest& request) const;
   // Returns the other nodes with the request's name or address that are not removed.
   std::vector<MetaNodeId> find_predecessors(const RegisterMetaNodeRequest& request) const;
+  // Refuses a new node whose directory is the bare mount point of its predecessor's disk.
+  Status check_disk_is_mounted(const RegisterMetaNodeRequest& request) const;
   MetaNodeId apply_registration(const RegisterMetaNodeRequest& request);
   Status apply_removal(const RemoveMetaNodeRequest& request);
   // Hands the replicas of a node that lost its disk to its successor.

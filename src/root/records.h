@@ -30,6 +30,9 @@ struct MetaNodeRecord {
   bool is_evicted = false;  // It is down past the failure delay, so its replicas go to other nodes.
   bool is_removed_by_operator = false;
   uint64_t join_epoch = 0;
+  // Of the last registration.
+  std::string data_directory;
+  std::string mount_point;
 };
 
 struct ShardRecord {
@@ -64,6 +67,7 @@ struct TargetRecord {
   bool is_removed = false;     // By ServerAction::kRemove. It implies kFailed.
   uint64_t drain_epoch = 0;    // From which `is_drained_by_operator` has been set without a break.
   std::vector<BlobId> unrecorded_blob_ids;  // Of the last probe. The target's next opening gets them back.
+  std::string mount_point;                  // Of the last registration.
 };
 
 }  // namespace ridge

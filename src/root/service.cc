@@ -28,9 +28,9 @@ Description describe_request(const StartScrubRequest& /*request*/) { return {"sc
 
 Description describe_request(const ChangeServerRequest& request) {
   const char* action = request.action == ServerAction::kDrain    ? "server drain"
-                       : request.action == ServerAction::kFail   ? "server fail"
+                       : request.action == ServerAction::kEnable ? "server enable"
                        : request.action == ServerAction::kRemove ? "server remove"
-                                                                 : "server enable";
+                                                                 : "server fail";
   if (request.target_id == TargetId{}) return {action, request.server_name};
   return {action, fmt::format("--target {} {}", request.target_id, request.server_name)};
 }
@@ -61,6 +61,7 @@ class RootService final : public LeaderService {
     add_audited_handler(this, &RootService::start_scrub);
     service_.add_handler<RegisterTargetsRequest>(&registry_, &StorageRegistry::register_targets);
     add_audited_handler(&registry_, &StorageRegistry::change_server);
+    service_.add_handler(&registry_, &StorageRegistry::record_damage);
     service_.add_handler(&registry_, &StorageRegistry::report_restored_targets);
     service_.add_handler<RegisterMetaNodeRequest>(&membership_, &MetaMembership::register_node);
     add_audited_handler(&membership_, &MetaMembership::remove_node);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "root/disk_presence.h"
 #include "root/target_rules.h"
 
 namespace ridge {
@@ -19,17 +20,15 @@ Status validate_request(const RegisterTargetsRequest& request) {
   RIDGE_TRY(validate_node_name(request.domain_name));
   if (request.targets.empty())
     return make_error(ErrorCode::kInvalidArgument, "a registration needs a target");
-  if (std::max(request.targets.size(), request.server_directories.size()) > kMaxServerTargetCount)
+  if (request.server_disks.empty())
+    return make_error(ErrorCode::kInvalidArgument, "a registration needs server_disks");
+  if (std::max(request.targets.size(), request.server_disks.size()) > kMaxServerTargetCount)
     return make_error(ErrorCode::kTooLarge, "a server can have at most {} targets", kMaxServerTargetCount);
   for (const TargetRegistration& target : request.targets) {
     if (std::ranges::count(request.targets, target.disk_id, &TargetRegistration::disk_id) > 1)
       return make_error(ErrorCode::kAlreadyExists, "{} is a copy of another target", target.directory);
   }
   return {};
-}
-
-bool has_disk(const RegisterTargetsRequest& request, uint64_t disk_id) {
-  return std::ranges::count(request.targets, disk_id, &TargetRegistration::disk_id) > 0;
 }
 
 Status check_command(const ChangeServerRequest& request, const TargetRecord& target) {
@@ -52,7 +51,7 @@ Task<Result<RegisterTargetsReply>> StorageRegistry::register_targets(const Ident
   co_await monitor_.refresh_targets(find_displaced_targets(request));
   const Status status = check_registration(request);
   // An empty disk waits for a restore, which must not wait for the disk's predecessor.
-  if (status || status.has_error_code(ErrorCode::kBusy)) fail_displaced_targets(request);
+  if (status || status.has_error_code(ErrorCode::kBusy)) fail_replaced_targets(request);
   if (!status) {
     co_await state_.commit();
     co_return status.error();
@@ -67,7 +66,7 @@ Task<Result<RegisterTargetsReply>> StorageRegistry::register_targets(const Ident
 
 Task<Result<MapEpochReply>> StorageRegistry::change_server(const Identity& /*caller*/,
                                                            ChangeServerRequest request) {
-  if (request.action > ServerAction::kRemove)
+  if (request.action > ServerAction::kDetach)
     co_return make_error(ErrorCode::kInvalidArgument, "server action {} is unknown", request.action);
   const ServerRecord* server = state_.find_server(request.server_name);
   std::vector<TargetId> target_ids;
@@ -85,7 +84,7 @@ Task<Result<MapEpochReply>> StorageRegistry::change_server(const Identity& /*cal
     co_await state_.commit();
     co_return error;
   }
-  if (request.action == ServerAction::kFail || request.action == ServerAction::kRemove)
+  if (request.action != ServerAction::kDrain && request.action != ServerAction::kEnable)
     co_await monitor_.refresh_targets(target_ids);
   for (const TargetId id : target_ids) {
     const Status status = check_command(request, state_.get_target(id));
@@ -106,6 +105,16 @@ Task<Result<MapEpochReply>> StorageRegistry::change_server(const Identity& /*cal
     co_await monitor_.refresh_targets(target_ids);
   }
   co_return MapEpochReply{co_await state_.commit()};
+}
+
+Task<Result<RecordDamageReply>> StorageRegistry::record_damage(const Identity& /*caller*/,
+                                                               RecordDamageRequest request) {
+  if (to_integer(request.target_id) - 1 >= state_.get_records<TargetRecord>().size())
+    co_return make_error(ErrorCode::kInvalidArgument, "target {} does not exist", request.target_id);
+  co_await monitor_.refresh_targets(std::vector{request.target_id});
+  const RecordDamageReply reply{state_.get_target(request.target_id).unrecorded_blob_ids};
+  co_await state_.commit();
+  co_return reply;
 }
 
 Task<Result<MapEpochReply>> StorageRegistry::report_restored_targets(const Identity& /*caller*/,
@@ -190,9 +199,10 @@ const TargetRecord* StorageRegistry::find_disk(uint64_t disk_id) const {
 std::vector<TargetId> StorageRegistry::find_displaced_targets(const RegisterTargetsRequest& request) const {
   const ServerRecord* server = state_.find_server(request.server_name);
   const auto is_displaced = [&](const TargetRecord& target) {
-    if (has_disk(request, target.disk_id)) return target.info.address != request.address;
+    if (has_disk(request.targets, target.disk_id)) return target.info.address != request.address;
     return server != nullptr && target.info.server_id == server->info.id &&
-           (std::ranges::count(request.server_directories, target.directory) == 0 ||
+           (is_disk_gone(target, request.server_disks) ||
+            std::ranges::count(request.server_disks, target.directory, &TargetRegistration::directory) == 0 ||
             std::ranges::count(request.targets, target.directory, &TargetRegistration::directory) > 0);
   };
   std::vector<TargetId> ids;
@@ -215,6 +225,8 @@ Status StorageRegistry::check_registration(const RegisterTargetsRequest& request
   for (const TargetRegistration& registration : request.targets) {
     const TargetRecord* target = find_disk(registration.disk_id);
     if (target == nullptr && is_unclaimed(registration.id)) continue;
+    if (target == nullptr && registration.id == TargetId{})
+      RIDGE_TRY(check_disks_are_mounted(request, registration));
     if (target == nullptr && registration.id == TargetId{} &&
         !state_.get_header().replaying_shard_ids.empty()) {
       return make_error(ErrorCode::kBusy,
@@ -238,11 +250,37 @@ Status StorageRegistry::check_registration(const RegisterTargetsRequest& request
   return {};
 }
 
-void StorageRegistry::fail_displaced_targets(const RegisterTargetsRequest& request) {
-  for (const TargetId id : find_displaced_targets(request)) {
-    TargetRecord target = state_.get_target(id);
-    if (has_disk(request, target.disk_id)) continue;
-    spdlog::warn("target {} of {} is failed: its server registered without it", id, request.server_name);
+std::vector<const TargetRecord*> StorageRegistry::list_absent_targets(
+    const RegisterTargetsRequest& request) const {
+  const ServerRecord* server = state_.find_server(request.server_name);
+  std::vector<const TargetRecord*> targets;
+  for (const TargetRecord& target : state_.get_records<TargetRecord>()) {
+    if (server != nullptr && target.info.server_id == server->info.id && !target.info.is_declared_lost &&
+        !has_disk(request.server_disks, target.disk_id))
+      targets.push_back(&target);
+  }
+  return targets;
+}
+
+Status StorageRegistry::check_disks_are_mounted(const RegisterTargetsRequest& request,
+                                                const TargetRegistration& new_disk) const {
+  for (const TargetRecord* target : list_absent_targets(request)) {
+    if (!is_mounted_above(new_disk.mount_point, target->mount_point)) continue;
+    return make_error(
+        ErrorCode::kNotFound,
+        "{0} is empty and on the file system at {1}, while the disk of target {2}, last mounted at {3}, is "
+        "absent; mount the disk, or run 'ridge server fail {4} --target {2}' if it is gone",
+        new_disk.directory, new_disk.mount_point, target->info.id, target->mount_point, request.server_name);
+  }
+  return {};
+}
+
+void StorageRegistry::fail_replaced_targets(const RegisterTargetsRequest& request) {
+  for (const TargetRecord* absent_target : list_absent_targets(request)) {
+    if (!is_disk_gone(*absent_target, request.server_disks)) continue;
+    TargetRecord target = *absent_target;
+    spdlog::warn("target {} of {} is failed: each directory of its server holds another disk", target.info.id,
+                 request.server_name);
     declare_target_lost(target);
     state_.put_record(std::move(target));
   }
@@ -272,6 +310,7 @@ std::vector<TargetId> StorageRegistry::apply_registration(const RegisterTargetsR
     target.info.server_id = server.id;
     target.info.address = request.address;
     target.directory = registration.directory;
+    target.mount_point = registration.mount_point;
     target.domain_name = request.domain_name;
     ids.push_back(target.info.id);
     state_.put_record(std::move(target));

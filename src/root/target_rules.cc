@@ -72,6 +72,10 @@ void apply_server_action(TargetRecord& target, ServerAction action, bool is_reac
       declare_target_lost(target);
       target.is_held_failed |= is_reachable;
       break;
+    case ServerAction::kDetach:
+      mark_target_failed(target);
+      target.is_held_failed |= is_reachable;
+      break;
     case ServerAction::kEnable:
       target.is_drained_by_operator = false;
       target.is_removed = false;

@@ -70,6 +70,8 @@ class FileSystem {
   // Returns the sorted names.
   virtual Task<Result<std::vector<std::string>>> list_directory(std::string path) = 0;
   virtual Task<Result<DiskSpace>> query_space(std::string directory) = 0;
+  // Returns the canonical path at which the file system of `directory` is mounted.
+  virtual Task<Result<std::string>> find_mount_point(std::string directory) = 0;
   // Returns memory that a direct write uses without a copy. It is pooled, so do not keep it for long.
   virtual Buffer allocate_buffer(size_t size) { return {size, kDiskBlockSize}; }
 };

@@ -142,6 +142,8 @@ Task<Result<std::pair<uint64_t, uint64_t>>> SimulatedDisk::get_identity(std::str
   co_return std::pair<uint64_t, uint64_t>(1, std::hash<std::string>()(path));
 }
 
+Task<Result<std::string>> SimulatedDisk::find_mount_point(std::string /*directory*/) { co_return "/"; }
+
 Task<Status> SimulatedDisk::remove(std::string path) {
   path = normalize_path(path);
   co_await wait_for_half_latency(path);
@@ -222,6 +224,10 @@ void SimulatedDisk::set_conditions(DiskConditions conditions, const std::string&
   conditions_[normalize_path(directory)] = conditions;
 }
 
+void SimulatedDisk::clear_conditions(const std::string& directory) {
+  conditions_.erase(normalize_path(directory));
+}
+
 void SimulatedDisk::lose_power() {
   for (const DirectoryChange& change : std::exchange(unsynced_changes_, {})) {
     if (scheduler_.draw_boolean(0.5)) apply_entries(change.entries, durable_files_);
@@ -250,6 +256,21 @@ void SimulatedDisk::restore_snapshot(const DiskSnapshot& snapshot) {
   directories_.insert(snapshot.directories.begin(), snapshot.directories.end());
   for (const auto& [path, contents] : snapshot.files) {
     visible_files_[path] = durable_files_[path] = std::make_shared<SimulatedInode>(contents);
+  }
+}
+
+void SimulatedDisk::swap_directories(const std::string& first_directory,
+                                     const std::string& second_directory) {
+  const DiskSnapshot snapshots[] = {take_snapshot(first_directory), take_snapshot(second_directory)};
+  for (const size_t index : {0, 1}) {
+    const DiskSnapshot& source = snapshots[index];
+    DiskSnapshot moved{.directory = snapshots[1 - index].directory};
+    const auto move_path = [&](const std::string& path) {
+      return moved.directory + path.substr(source.directory.size());
+    };
+    for (const std::string& path : source.directories) moved.directories.insert(move_path(path));
+    for (const auto& [path, contents] : source.files) moved.files.emplace(move_path(path), contents);
+    restore_snapshot(moved);
   }
 }
 

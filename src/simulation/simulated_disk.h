@@ -43,15 +43,20 @@ class SimulatedDisk final : public FileSystem {
   Task<Result<std::vector<std::string>>> list_directory(std::string path) override;
   Task<Result<std::pair<uint64_t, uint64_t>>> get_identity(std::string directory, std::string name) override;
   Task<Result<DiskSpace>> query_space(std::string directory) override;
+  Task<Result<std::string>> find_mount_point(std::string directory) override;
 
   Result<std::vector<std::string>> list_names(const std::string& path) const;
   Result<DiskSpace> get_space(const std::string& path);
   void set_conditions(DiskConditions conditions, const std::string& directory = "/");
+  // Makes `directory`, which is not "/", a part of its parent's disk again.
+  void clear_conditions(const std::string& directory);
   // Keeps, drops or tears each unsynced write and directory change. No file may be open.
   void lose_power();
   DiskSnapshot take_snapshot(const std::string& directory = "/") const;
   // Replaces the contents of the snapshot's directory, durably.
   void restore_snapshot(const DiskSnapshot& snapshot);
+  // Exchanges the contents of two directories other than "/", durably.
+  void swap_directories(const std::string& first_directory, const std::string& second_directory);
   // Empties `directory`, durably.
   void wipe(const std::string& directory = "/");
   // Flips one bit of the file.

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/checksum.h"
 #include "storage/recovery.h"
@@ -237,7 +236,10 @@ Task<Result<ReadBlobReply>> BlobStore::read_blob(ReadBlobRequest request) {
                               blob_size <= ReadCoalescer::kMaxCoalescedBlobSize;
     auto read = is_coalesced ? read_coalescer_.read_blob(blob_id)
                              : engine_.reader.read_blob(blob_id, disk_class, request.offset, request.length);
-    RIDGE_CO_ASSIGN(Record record, co_await read);
+    Result<Record> result = co_await read;
+    if (!result && engine_.index.get_damaged_blob_ids().contains(blob_id))
+      RIDGE_CO_TRY(co_await damage_recorder_.wait_for_record());
+    RIDGE_CO_ASSIGN(Record record, std::move(result));
     // The id may have been deleted and written again meanwhile.
     if (record.header.get_blob_checksum() != request.expected_checksum ||
         record.header.blob_size != blob_size)
@@ -273,10 +275,14 @@ Task<Result<CheckBlobsReply>> BlobStore::check_blobs(CheckBlobsRequest request) 
   }
   CheckBlobsReply reply;
   size_t checked_count = 0;
+  bool has_damaged_blob = false;
   for (const BlobId blob_id : request.blob_ids) {
     if (++checked_count % kCheckStepSize == 0) co_await yield_now();
-    if (!is_intact(blob_id)) reply.missing_blob_ids.push_back(blob_id);
+    if (is_intact(blob_id)) continue;
+    reply.missing_blob_ids.push_back(blob_id);
+    has_damaged_blob |= engine_.index.find_blob(blob_id).has_value();
   }
+  if (has_damaged_blob) RIDGE_CO_TRY(co_await damage_recorder_.wait_for_record());
   co_return reply;
 }
 
@@ -329,11 +335,6 @@ ListBlobsReply BlobStore::list_blobs(const ListBlobsRequest& request) const {
 TargetStatus BlobStore::get_status() {
   const std::optional<Error>& failure = engine_.directory->get_write_failure();
   const ScrubState& scrub = scrubber_.get_state();
-  std::vector<BlobId> unrecorded_blob_ids;
-  if (!engine_.damage_file.is_up_to_date()) {
-    std::ranges::copy(engine_.index.get_damaged_blob_ids() | std::views::take(kMaxUnrecordedBlobCount),
-                      std::back_inserter(unrecorded_blob_ids));
-  }
   return {
       .capacity_bytes = engine_.budget.get_capacity(),
       .available_bytes = failure ? 0 : engine_.budget.get_available_bytes(),
@@ -349,7 +350,7 @@ TargetStatus BlobStore::get_status() {
       .damaged_blob_count = scrub.damaged_blob_count,
       .oldest_io_age = engine_.scheduler.get_oldest_permit_age(),
       .resync_reserve_bytes = engine_.budget.get_resync_reserve(),
-      .unrecorded_blob_ids = std::move(unrecorded_blob_ids),
+      .unrecorded_blob_ids = damage_recorder_.list_unrecorded_blobs(),
   };
 }
 

@@ -6,6 +6,7 @@
 
 #include "protocol/storage_messages.h"
 #include "storage/compactor.h"
+#include "storage/damage_recorder.h"
 #include "storage/engine.h"
 #include "storage/read_cache.h"
 #include "storage/read_coalescer.h"
@@ -55,6 +56,7 @@ class BlobStore {
   }
   void request_scrub(uint64_t sequence) { scrubber_.request_pass(sequence); }
   TargetDirectory& get_directory() const { return *engine_.directory; }
+  DamageRecorder& get_damage_recorder() { return damage_recorder_; }
   const BlobIndex& get_index() const { return engine_.index; }
 
  private:
@@ -68,6 +70,7 @@ class BlobStore {
 
   TargetOptions options_;
   Engine engine_;
+  DamageRecorder damage_recorder_{engine_};
   ResyncCache resync_cache_;
   ReadCache read_cache_;
   WriteMeter write_meter_;

@@ -33,6 +33,9 @@ class ListFile {
   Task<> wait_for_write();
   // True once such a write has succeeded.
   bool is_up_to_date() const { return stored_version_ == version_; }
+  // Counts the calls of request_write().
+  uint64_t get_version() const { return version_; }
+  uint64_t get_stored_version() const { return stored_version_; }
 
  private:
   static Task<std::string> read_payload(const TargetDirectory& directory, std::string_view name);

@@ -43,6 +43,12 @@ Task<Result<GetGrantStatesReply>> query_grants(ClusterConnection& connection, Sh
   co_return co_await connection.call_shard(shard_id, request);
 }
 
+Task<Result<std::vector<BlobId>>> record_damage_in_root(ClusterConnection& connection, TargetId target_id) {
+  RIDGE_CO_ASSIGN(RecordDamageReply reply,
+                  co_await connection.call_shard(kRootShard, RecordDamageRequest{target_id}));
+  co_return std::move(reply.blob_ids);
+}
+
 uint64_t get_read_length(const ReceivedMessage& message) {
   const Result<ReadBlobRequest> request = decode<ReadBlobRequest>(message.fields.view());
   return request ? std::min<uint64_t>(request->length, storage::kMaxBlobSize) : 0;
@@ -61,6 +67,8 @@ class TargetService {
         receipts_(server.get_cluster_secret()),
         collector_(store, std::bind_front(query_grants, std::ref(connection))),
         service_(server, get_route(target_id)) {
+    store.get_damage_recorder().set_root_recorder(
+        std::bind_front(record_damage_in_root, std::ref(connection), target_id));
     service_.add_handler(this, &TargetService::put_blob);
     service_.add_handler(this, &TargetService::read_blob);
     service_.set_reply_estimator(ReadBlobRequest::kMethod, get_read_length);
@@ -176,6 +184,8 @@ class TargetService {
   Task<Result<ListBlobsReply>> list_blobs(const Identity& /*caller*/, ListBlobsRequest request) {
     ListBlobsReply reply = store_.list_blobs(request);
     reply.last_page_blob_id = log_positions_.get_last_page(get_shard_id(request.first_blob_id));
+    if (std::ranges::any_of(reply.blobs, [](const auto& blob) { return blob.is_damaged; }))
+      RIDGE_CO_TRY(co_await store_.get_damage_recorder().wait_for_record());
     co_return reply;
   }
 
@@ -246,6 +256,10 @@ Target::~Target() = default;
 
 uint64_t Target::get_disk_id() const {
   return implementation_->store->get_directory().get_superblock().disk_id;
+}
+
+const std::string& Target::get_mount_point() const {
+  return implementation_->store->get_directory().get_mount_point();
 }
 
 TargetId Target::get_id() const { return implementation_->store->get_directory().get_superblock().target_id; }

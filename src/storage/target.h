@@ -47,6 +47,8 @@ class Target {
 
   // Random, nonzero, and durable since formatting, so that registration can be retried.
   uint64_t get_disk_id() const;
+  // Of the directory's file system, at the opening.
+  const std::string& get_mount_point() const;
   // Zero until assign_id() has succeeded once.
   TargetId get_id() const;
   // Stores the id durably. Fails if the disk already has a different one.

@@ -42,6 +42,7 @@ Task<Result<std::unique_ptr<TargetDirectory>>> TargetDirectory::open(std::string
   directory->path_ = std::move(path);
   RIDGE_CO_ASSIGN(directory->lock_file_, std::move(lock_file));
   RIDGE_CO_ASSIGN(directory->identity_, co_await get_file_system().get_identity(directory->path_, "."));
+  RIDGE_CO_ASSIGN(directory->mount_point_, co_await get_file_system().find_mount_point(directory->path_));
   RIDGE_CO_TRY(co_await directory->load_superblock(cluster_id, may_format));
   co_return directory;
 }

@@ -28,6 +28,7 @@ class TargetDirectory {
                                                              bool may_format = true);
 
   const std::string& get_path() const { return path_; }
+  const std::string& get_mount_point() const { return mount_point_; }
   const Superblock& get_superblock() const { return superblock_; }
   Task<Status> assign_target_id(TargetId target_id);
   // Restores both copies from memory. A check by reading could be answered from the page cache.
@@ -76,6 +77,7 @@ class TargetDirectory {
   std::string get_reserve_path() const { return path_ + "/reserve"; }
 
   std::string path_;
+  std::string mount_point_;
   std::unique_ptr<DiskFile> lock_file_;
   std::pair<uint64_t, uint64_t> identity_;  // Of the directory, which `lock_file_` keeps open.
   Superblock superblock_;

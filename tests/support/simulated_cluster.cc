@@ -34,15 +34,15 @@ Task<Status> run_threads(uint32_t thread_count, std::function<Task<Status>(uint3
 Task<Status> run_meta(MetaNodeOptions options) {
   RIDGE_CO_ASSIGN(const MetaDirectory directory, co_await open_meta_directory(options));
   co_return co_await run_threads(directory.identity.thread_count, [&](uint32_t index) {
-    return run_meta_thread(options, directory.identity, index, open_memory_store);
+    return run_meta_thread(options, directory, index, open_memory_store);
   });
 }
 
 Task<Status> run_storage(StorageServerOptions options) {
   RIDGE_CO_ASSIGN(const uint32_t thread_count, get_storage_thread_count(options));
-  std::atomic<size_t> failed_disk_count = 0;
-  co_return co_await run_threads(
-      thread_count, [&](uint32_t index) { return run_storage_thread(options, index, failed_disk_count); });
+  ServerDisks disks(options);
+  co_return co_await run_threads(thread_count,
+                                 [&](uint32_t index) { return run_storage_thread(options, index, disks); });
 }
 
 }  // namespace

@@ -289,6 +289,21 @@ Task<Result<std::pair<uint64_t, uint64_t>>> RealFileSystem::get_identity(std::st
   });
 }
 
+Task<Result<std::string>> RealFileSystem::find_mount_point(std::string directory) {
+  return get_queues(directory).threads.run([directory]() -> Result<std::string> {
+    std::error_code error;
+    std::filesystem::path path = std::filesystem::canonical(directory, error);
+    if (error) return make_system_error(error.value(), "cannot resolve " + directory);
+    for (; path.has_relative_path(); path = path.parent_path()) {
+      struct statx status{};
+      RIDGE_TRY(check_system_call(::statx(AT_FDCWD, path.c_str(), 0, 0, &status), "get the mount of",
+                                  path.native()));
+      if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) break;
+    }
+    return path.string();
+  });
+}
+
 Task<Result<DiskSpace>> RealFileSystem::query_space(std::string directory) {
   return get_queues(directory).threads.run([directory]() -> Result<DiskSpace> {
     struct statvfs status{};

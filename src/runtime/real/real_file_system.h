@@ -30,6 +30,7 @@ class RealFileSystem final : public FileSystem {
   Task<Result<std::vector<std::string>>> list_directory(std::string path) override;
   Task<Result<std::pair<uint64_t, uint64_t>>> get_identity(std::string directory, std::string name) override;
   Task<Result<DiskSpace>> query_space(std::string directory) override;
+  Task<Result<std::string>> find_mount_point(std::string directory) override;
   Buffer allocate_buffer(size_t size) override;
 
   // The event loop calls it at the end of each iteration.

@@ -118,6 +118,30 @@ Task<> FaultInjector::roll_back_storage_disk(std::string host_name, Duration dur
   restart_host(host_name);
 }
 
+// Two disks return in each other's directories, and one of them opens late.
+Task<> FaultInjector::swap_storage_disks(std::string host_name, Duration duration) {
+  const std::vector<TargetOptions> targets = cluster_.get_storage_options(host_name).targets;
+  if (targets.size() < 2) co_return;
+  increment_counter("fault: swap-storage-disks");
+  SimulatedHost& host = cluster_.get_host(host_name);
+  host.crash();
+  host.get_disk().swap_directories(targets[0].directory, targets[1].directory);
+  const std::string& late_directory = draw_element(targets).directory;
+  host.get_disk().set_conditions({.latency = {10ms, 200ms}}, late_directory);
+  restart_host(host_name);
+  for (const TimePoint end_time = get_time() + duration; get_time() < end_time; co_await sleep_for(100ms)) {
+    if (commanded_server_names_.contains(host_name) ||
+        damaged_domain_names_.contains(cluster_.get_domain_name(host_name)))
+      continue;
+    const ClusterMap& map = *cluster_.get_connection().get_map();
+    for (const TargetInfo& target : map.targets) {
+      EXPECT_FALSE(target.is_declared_lost && get_server_name(map, target.id) == host_name)
+          << "intact disk declared lost: target " << to_integer(target.id);
+    }
+  }
+  host.get_disk().clear_conditions(late_directory);
+}
+
 Task<> FaultInjector::corrupt_storage_disk(std::string host_name, Duration duration) {
   if (!try_reserve_damage(host_name)) co_return;
   increment_counter("fault: storage-bit-rot");
@@ -261,6 +285,7 @@ Task<> FaultInjector::corrupt_meta_disk(std::string host_name, Duration duration
 Task<> FaultInjector::change_server(std::string host_name, Duration duration, ServerAction action) {
   if (removed_server_names_.contains(host_name)) co_return;
   const auto entry = changed_server_names_.insert(host_name);
+  commanded_server_names_.insert(host_name);
   ClusterConnection& connection = cluster_.get_connection();
   std::ignore = co_await send_operator_command(connection, ChangeServerRequest{host_name, action});
   co_await sleep_for(duration);
@@ -285,6 +310,7 @@ Task<Status> FaultInjector::drain_and_remove(std::string host_name) {
 // meanwhile, so that their uploads outlast the removal.
 Task<> FaultInjector::remove_server(std::string host_name, Duration duration) {
   if (changed_server_names_.contains(host_name) || !removed_server_names_.insert(host_name).second) co_return;
+  commanded_server_names_.insert(host_name);
   TaskGroup pauses;
   if (draw_boolean(0.5)) {
     for (const std::string& name : clients_.get_client_names()) pauses.spawn(pause_process(name, duration));

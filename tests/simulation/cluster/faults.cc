@@ -38,6 +38,7 @@ std::span<const FaultInjector::Fault> FaultInjector::list_faults() {
                                       {"disk-errors", kStorage, &FaultInjector::inject_disk_errors},
                                       {"empty-storage-disk", kStorage, &FaultInjector::empty_storage_disk},
                                       {"old-storage-disk", kStorage, &FaultInjector::roll_back_storage_disk},
+                                      {"swap-storage-disks", kStorage, &FaultInjector::swap_storage_disks},
                                       {"storage-bit-rot", kStorage, &FaultInjector::corrupt_storage_disk},
                                       {"empty-meta-disk", kMeta, &FaultInjector::empty_meta_disk},
                                       {"old-meta-disk", kMeta, &FaultInjector::roll_back_meta_disk},

@@ -65,6 +65,7 @@ class FaultInjector {
   bool try_reserve_damage(const std::string& host_name);
   Task<> empty_storage_disk(std::string host_name, Duration duration);
   Task<> roll_back_storage_disk(std::string host_name, Duration duration);
+  Task<> swap_storage_disks(std::string host_name, Duration duration);
   Task<> corrupt_storage_disk(std::string host_name, Duration duration);
   Task<bool> wait_for_metadata_health(Duration timeout);
   Task<> empty_meta_disk(std::string host_name, Duration duration);
@@ -102,7 +103,8 @@ class FaultInjector {
   // The servers of the running operator commands. No other command overlaps a removal.
   std::multiset<std::string> changed_server_names_;
   std::set<std::string> removed_server_names_;
-  std::string damaged_meta_name_;  // Until its groups are healthy again.
+  std::set<std::string> commanded_server_names_;  // Also of the commands that have ended.
+  std::string damaged_meta_name_;                 // Until its groups are healthy again.
   bool is_replacing_meta_node_ = false;
   bool needs_scrub_ = false;
   TimePoint last_arrival_time_;  // Of the messages that a fault has delayed.

@@ -1,5 +1,6 @@
 #include "base/checksum.h"
 #include "cluster_fixture.h"
+#include "protocol/change_log.h"
 
 namespace ridge {
 namespace {
@@ -96,6 +97,79 @@ SIMULATION_TEST_F(StorageMembership, EmptyOrOmittedDiskFailsItsTargetAtOnce) {
   CO_ASSERT_TRUE(co_await wait_for_target_count(kFailed, 2, 5s));
   CO_ASSERT_TRUE(co_await wait_for_target_count(kUp, 11));
   EXPECT_EQ(get_targets("storage-0").size(), 4);
+}
+
+SIMULATION_TEST_F(StorageMembership, DisksInAnyOrderStayUpAndAnUnreadableOneGetsTheFailureDelay) {
+  CO_ASSERT_OK(co_await start_cluster({.storage_count = 1, .targets_per_server = 4}));
+  SimulatedHost& host = cluster->get_host("storage-0");
+  const auto get_directory = [](uint64_t index) { return fmt::format("/data/target-{}", index % 4); };
+  for (uint64_t round = 0; round < 12; ++round) {
+    host.crash();
+    for (uint64_t index = 1; index < 4; ++index) {
+      host.get_disk().swap_directories(get_directory(index),
+                                       get_directory(get_runtime().get_random()() % (index + 1)));
+    }
+    host.get_disk().set_conditions({.latency = {100ms, 100ms}}, get_directory(round));
+    host.get_disk().set_conditions({.read_error_probability = 1}, get_directory(round + 1));
+    cluster->get_storage_options("storage-0").thread_count = 1 + round % 3;
+    cluster->start_node("storage-0");
+    CO_ASSERT_TRUE(!co_await wait_until([&] { return count_targets(kFailed) > 0; }, 20s));
+    EXPECT_EQ(count_targets(kUp), 3);
+    for (const uint64_t index : {round, round + 1}) host.get_disk().clear_conditions(get_directory(index));
+    CO_ASSERT_TRUE(co_await wait_for_target_count(kUp, 4));
+  }
+  EXPECT_EQ(get_map().targets.size(), 4);
+}
+
+SIMULATION_TEST_F(StorageMembership, ReplacedDiskFailsOnlyOnceTheOtherDisksAreOpen) {
+  CO_ASSERT_OK(co_await start_cluster({.storage_count = 1, .targets_per_server = 2}));
+  SimulatedHost& host = cluster->get_host("storage-0");
+  host.crash();
+  host.get_disk().swap_directories("/data/target-0", "/data/target-1");
+  host.get_disk().wipe("/data/target-0");
+  host.get_disk().set_conditions({.read_error_probability = 1}, "/data/target-1");
+  cluster->start_node("storage-0");
+  EXPECT_FALSE(co_await wait_until([&] { return count_targets(kFailed) > 0; }, 20s));
+  host.get_disk().clear_conditions("/data/target-1");
+  EXPECT_TRUE(co_await wait_for_target_count(kUp, 2, 10s));
+  EXPECT_EQ(count_targets(kFailed), 1);
+}
+
+SIMULATION_TEST_F(StorageMembership, RootGroupRecordsTheDamageOfAnUnwritableDiskBeforeItIsReported) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 1, .storage_count = 1}));
+  ClusterConnection& connection = cluster->get_connection();
+  const TargetId id = get_targets("storage-0")[0].id;
+  SimulatedHost& host = cluster->get_host("storage-0");
+  const std::string contents(100'000, 'x');
+  // Garbage collection leaves the ids of the change log alone.
+  const PutBlobRequest put{.blob_id = get_first_change_log_blob_id(ShardId{1}),
+                           .checksum = compute_checksum(contents),
+                           .data = Bytes::copy_from(contents)};
+  CO_ASSERT_OK(co_await connection.call_target(id, put));
+  // A restart seals the segment. Recovery verifies only the blobs of unsealed segments.
+  host.kill();
+  cluster->start_node("storage-0");
+  co_await sleep_for(2s);
+  for (const auto& [path, file] : host.get_disk().take_snapshot("/data").files) {
+    if (path.ends_with(".segment")) host.get_disk().corrupt_byte(path, 99'000);
+  }
+  host.get_disk().set_conditions({.write_error_probability = 1});
+  const ReadBlobRequest read{.blob_id = put.blob_id, .expected_checksum = put.checksum, .length = 100'000};
+  cluster->get_host("meta-0").pause();
+  EXPECT_ERROR(co_await connection.call_target(id, read), ErrorCode::kIo);
+  cluster->get_host("meta-0").resume();
+  EXPECT_ERROR(co_await connection.call_target(id, read), ErrorCode::kCorrupt);
+  for (const char* name : {"meta-0", "storage-0"}) cluster->get_host(name).crash();
+  host.get_disk().set_conditions({});
+  for (const char* name : {"storage-0", "meta-0"}) cluster->start_node(name);
+  co_await sleep_for(10s);
+  const CheckBlobsRequest check{std::vector(1, put.blob_id)};
+  CO_ASSERT_ASSIGN(const CheckBlobsReply reply, co_await connection.call_target(id, check));
+  EXPECT_EQ(reply.missing_blob_ids, check.blob_ids);
+  CO_ASSERT_ASSIGN(const ListBlobsReply list,
+                   co_await connection.call_target(id, ListBlobsRequest{.first_blob_id = put.blob_id}));
+  CO_ASSERT_TRUE(!list.blobs.empty());
+  EXPECT_TRUE(list.blobs.front().is_damaged);
 }
 
 SIMULATION_TEST_F(StorageMembership, ServerRunsWithoutAnUnreadableDisk) {

@@ -33,20 +33,22 @@ SIMULATION_TEST_F(DamageRestart, IncompleteListOfUnrecordedBlobsStartsAScrub) {
   EXPECT_THAT(store->get_index().get_damaged_blob_ids(), testing::ElementsAre(blobs[0].get_id()));
 }
 
-SIMULATION_TEST_F(DamageRestart, DISABLED_BlobOfAnUnwritableDiskStaysDamaged) {
+SIMULATION_TEST_F(DamageRestart, CorruptionIsReportedOnlyOnceItSurvivesAPowerLoss) {
   const std::vector<TestBlob> blobs = make_test_blobs(100, 100000);
   options.capacity_bytes = 16 * kMiB;
   CO_ASSERT_OK(co_await open_store());
   CO_ASSERT_OK(co_await put_blobs(blobs));
   corrupt_record(blobs[0], 99000);
   get_disk().set_conditions({.write_error_probability = 1});
-  CO_ASSERT_TRUE(!co_await verify_blob(blobs[0], IoClass::kScrub));
-  co_await sleep_for(100ms);
-  CO_ASSERT_EQ(store->get_index().get_damaged_blob_ids().size(), 1U);
-  store.reset();
+  const CheckBlobsRequest request{std::vector(1, blobs[0].get_id())};
+  EXPECT_ERROR(co_await verify_blob(blobs[0], IoClass::kScrub), ErrorCode::kIo);
+  EXPECT_ERROR(co_await store->check_blobs(request), ErrorCode::kIo);
+  EXPECT_OK(co_await verify_blob(blobs[1]));
   get_disk().set_conditions({});
-  CO_ASSERT_OK(co_await open_store());
-  EXPECT_FALSE(store->get_index().get_damaged_blob_ids().empty()) << "the corrupt blob counts as intact";
+  while ((co_await verify_blob(blobs[0])).has_error_code(ErrorCode::kIo)) co_await sleep_for(1ms);
+  EXPECT_ERROR(co_await verify_blob(blobs[0]), ErrorCode::kCorrupt);
+  CO_ASSERT_OK(co_await reopen_after_power_loss());
+  EXPECT_THAT(store->get_index().get_damaged_blob_ids(), testing::ElementsAre(blobs[0].get_id()));
 }
 
 }  // namespace
