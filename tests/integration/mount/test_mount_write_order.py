@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from api.api_environment import ridgefs
 from mount_support import expect_error, mount_in_foreground, open_descriptor, pause_processes
 
 MIB = 1 << 20
@@ -75,11 +76,13 @@ def test_append_follows_an_unsaved_write(directories):
     assert (directories[0] / "file").read_bytes() == b"headerline"
 
 
-def test_put_replaces_an_unsaved_write(shared_cluster, directories, tmp_path):
-    (tmp_path / "source").write_bytes(b"put")
-    with open(directories[0] / "file", "wb", 0) as file:
+def test_put_replaces_an_unsaved_write(shared_cluster, directories):
+    file_system = ridgefs.RidgeFileSystem(config=str(shared_cluster.config_path))
+    path = f"/{directories[0].name}/file"
+    file_system.pipe_file(path, b"")
+    with open(directories[0] / "file", "r+b", 0) as file:
         file.write(b"earlier")
-        shared_cluster.run("cp", tmp_path / "source", f"ridge:/{directories[0].name}/file")
+        file_system.pipe_file(path, b"put")
     assert (directories[1] / "file").read_bytes() == b"put"
 
 
@@ -122,7 +125,7 @@ def test_recall_does_not_divide_a_long_writev(directories):
     [
         (lambda descriptor: os.pwrite(descriptor, b"data", 2), b"fidata"),
         (lambda descriptor: os.ftruncate(descriptor, 0), b""),
-        (lambda descriptor: os.pwrite(descriptor, os.pread(descriptor, 2, 0) + b"ne", 0), b"fine"),
+        (lambda descriptor: os.pwrite(descriptor, os.pread(descriptor, 4, 0)[:2] + b"ne", 0), b"fine"),
     ],
     ids=["write", "truncate", "sieve"],
 )
