@@ -29,6 +29,9 @@ constexpr uint64_t kRequestPageCount = 256;
 // Of the largest submission queue of io_uring: 32,768 entries of 128 bytes.
 constexpr uint64_t kMaxRingSize = 4 * kMiB;
 
+// pwritev2 and io_submit of 32-bit x86 and Arm programs.
+constexpr std::array<int64_t, 4> kWriteCallsOf32BitPrograms = {379, 248, 393, 246};
+
 // Ranges of the caller's addresses, in the order of the bytes that they hold.
 using AddressRanges = std::vector<ByteRange>;
 
@@ -39,10 +42,10 @@ struct TransferArguments {
   bool is_vectored = false;
 };
 
-std::optional<bool> parse_append_flag(uint64_t flags) {
+AppendFlag parse_append_flag(uint64_t flags) {
   constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
-  if ((flags & (RWF_APPEND | kNoAppendFlag)) == 0) return std::nullopt;
-  return (flags & RWF_APPEND) != 0;
+  if ((flags & RWF_APPEND) != 0) return AppendFlag::kAppend;
+  return (flags & kNoAppendFlag) != 0 ? AppendFlag::kNoAppend : AppendFlag::kNone;
 }
 
 iovec to_iovec(ByteRange range) {
@@ -213,21 +216,17 @@ std::vector<io_uring_sqe> read_ring_writes(pid_t thread_id) {
 }
 
 // If entries with different flags fit the request, the write keeps its offset.
-std::optional<bool> find_ring_append_flag(const DirectTransfer& transfer, const Bytes& data,
-                                          bool is_at_possible_size) {
-  const std::vector<io_uring_sqe> entries = read_ring_writes(transfer.thread_id);
-  const auto has_flag = [](const io_uring_sqe& entry) {
-    return parse_append_flag(entry.rw_flags).has_value();
-  };
-  if (std::ranges::none_of(entries, has_flag)) return std::nullopt;
-  std::optional<bool> result;
+AppendFlag find_ring_append_flag(const DirectTransfer& transfer, const Bytes& data,
+                                 bool is_at_possible_size) {
+  AppendFlag result = AppendFlag::kUnknown;
   DescriptorMatcher matcher{transfer};
-  for (const io_uring_sqe& entry : entries) {
+  for (const io_uring_sqe& entry : read_ring_writes(transfer.thread_id)) {
     if ((entry.flags & IOSQE_FIXED_FILE) == 0 && !matcher.is_transfer_file(entry.fd)) continue;
     const TransferArguments arguments{entry.off, entry.addr, entry.len, entry.opcode == IORING_OP_WRITEV};
-    const std::optional<bool> flag = parse_append_flag(entry.rw_flags);
-    if (flag == true) {
-      if (!result && is_at_possible_size && is_part_of_append(transfer, data, arguments)) result = true;
+    const AppendFlag flag = parse_append_flag(entry.rw_flags);
+    if (flag == AppendFlag::kAppend) {
+      if (result != flag && is_at_possible_size && is_part_of_append(transfer, data, arguments))
+        result = flag;
     } else if (entry.off == UINT64_MAX
                    ? is_part_of_append(transfer, data, arguments)
                    : has_bytes(transfer.thread_id, locate_transfer(transfer, arguments), data)) {
@@ -260,28 +259,33 @@ Status store_bytes(pid_t thread_id, uint64_t address, std::string_view bytes) {
 
 }  // namespace
 
-Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, Bytes data, bool is_at_possible_size,
-                                           ThreadPool& threads) {
+Task<AppendFlag> find_append_flag(DirectTransfer transfer, Bytes data, bool is_at_possible_size,
+                                  ThreadPool& threads) {
   const SystemCall call = co_await read_system_call(transfer.thread_id, kMaxCallerCpuTime);
   if (call.number == SYS_pwritev2) {
-    if (const std::optional<bool> flag = parse_append_flag(call.arguments[5]); flag != true) co_return flag;
+    if (const AppendFlag flag = parse_append_flag(call.arguments[5]); flag != AppendFlag::kAppend)
+      co_return flag;
     const auto inspect_call = [transfer, data, call] {
       const auto descriptor = static_cast<uint32_t>(call.arguments[0]);
       return read_descriptor_info(transfer.thread_id, descriptor).inode_id == transfer.inode_id &&
              is_part_of_append(transfer, data, {0, call.arguments[1], call.arguments[2], true});
     };
-    co_return co_await threads.run(inspect_call) ? std::optional(true) : std::nullopt;
+    co_return co_await threads.run(inspect_call) ? AppendFlag::kAppend : AppendFlag::kUnknown;
   }
   if (call.number == SYS_io_uring_enter)
     co_return co_await threads.run(
         std::bind_front(find_ring_append_flag, transfer, data, is_at_possible_size));
-  if (call.number != SYS_io_submit) co_return std::nullopt;
+  if ((call.number == kNoSystemCall && !call.is_running) ||
+      std::ranges::count(kWriteCallsOf32BitPrograms, call.number) > 0)
+    co_return AppendFlag::kUnknown;
+  if (call.number != SYS_io_submit) co_return AppendFlag::kNone;
   const auto inspect_operations = [transfer, data, call] {
-    std::optional<bool> result;
+    AppendFlag result = AppendFlag::kUnknown;
     for (const iocb& operation : read_submitted_writes(transfer, call)) {
-      const std::optional<bool> flag = parse_append_flag(operation.aio_rw_flags);
-      if (flag == true) {
-        if (!result && is_part_of_append(transfer, data, to_transfer_arguments(operation))) result = true;
+      const AppendFlag flag = parse_append_flag(operation.aio_rw_flags);
+      if (flag == AppendFlag::kAppend) {
+        if (result != flag && is_part_of_append(transfer, data, to_transfer_arguments(operation)))
+          result = flag;
       } else if (!locate_transfer(transfer, to_transfer_arguments(operation)).empty()) {
         return flag;
       }

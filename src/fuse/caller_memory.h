@@ -20,12 +20,19 @@ struct DirectTransfer {
   uint64_t size = 0;
 };
 
-// Returns true for a write with RWF_APPEND and false for one with RWF_NOAPPEND, which FUSE does not pass on.
-// Returns nullopt without either, and if the mount may not inspect the thread. The thread may have left the
-// call, unless the write extends the kernel's size, as each append does. `is_at_possible_size` is
-// false if the write's offset rules out an append.
-Task<std::optional<bool>> find_append_flag(DirectTransfer transfer, Bytes data, bool is_at_possible_size,
-                                           ThreadPool& threads);
+// The flag of one write call, which FUSE does not pass on.
+enum class AppendFlag : uint8_t {
+  kNone,
+  kAppend,    // RWF_APPEND.
+  kNoAppend,  // RWF_NOAPPEND.
+  kUnknown,   // The mount may not inspect the thread, or cannot find the write in its call.
+};
+
+// The thread may have left the call, unless the write extends the kernel's size, as each append does. So
+// kNone can also stand for RWF_NOAPPEND. `is_at_possible_size` is false if the write's offset rules out an
+// append.
+Task<AppendFlag> find_append_flag(DirectTransfer transfer, Bytes data, bool is_at_possible_size,
+                                  ThreadPool& threads);
 
 // Stores `data` into those parts of the read's buffer that are in a shared mapping of one of `inode_ids`.
 //

@@ -101,8 +101,6 @@ Task<Status> prepare_change(Request& request, OpenFile& file) {
 Task<> prepare_write_reply(Request& request, const FileHandle& handle, uint64_t end_offset) {
   co_await request.get_context().page_cache.prepare_size_reply(
       handle.leased_inode_id, std::max(end_offset, handle.file.get_cached_attributes().size));
-  request.get_context().page_cache.record_possible_sizes(handle.leased_inode_id,
-                                                         {end_offset, end_offset + 1});
   request.get_context().refresher.record_write_reply(handle.leased_inode_id, end_offset,
                                                      request.get_thread_id());
 }
@@ -157,16 +155,42 @@ Task<Status> handle_write_back(Request& request, uint64_t handle_id, uint64_t of
   co_return {};
 }
 
-Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, bool is_append, uint64_t offset,
+enum class WriteKind : uint8_t {
+  kAtOffset,
+  kAppend,
+  kAtPossibleSize,  // Without O_APPEND, and at an offset that the kernel can have chosen for RWF_APPEND.
+};
+
+Task<Result<uint64_t>> fetch_size(Client& client, InodeId inode_id) {
+  std::optional<Attributes> attributes = client.find_deferred_attributes(inode_id);
+  if (!attributes) {
+    RIDGE_CO_ASSIGN(InodeReply reply, co_await client.get_namespace().get_inode({}, inode_id));
+    co_await client.wait_for_concurrent_commit(reply.attributes);
+    attributes = reply.attributes;
+  }
+  client.apply_buffered_writes(*attributes);
+  co_return attributes->size;
+}
+
+Task<Status> buffer_bytes(const Request& request, FileHandle& handle, WriteKind kind, uint64_t offset,
+                          Bytes data) {
+  RangeLeases& leases = get_range_leases(request);
+  const InodeId inode_id = handle.leased_inode_id;
+  // For an append the kernel's offset is only the size that this host saw last.
+  if (kind == WriteKind::kAppend) return leases.append_bytes(inode_id, handle.file, std::move(data));
+  if (kind == WriteKind::kAtOffset) return leases.write_bytes(inode_id, handle.file, offset, std::move(data));
+  return leases.write_at_end(
+      inode_id, handle.file, offset, std::move(data),
+      std::bind_front(fetch_size, std::ref(request.get_client()), handle.file.get_inode_id()));
+}
+
+Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, WriteKind kind, uint64_t offset,
                          Bytes data) {
   MountContext& context = request.get_context();
   const InodeId inode_id = handle.leased_inode_id;
   const ByteRange range{offset, offset + data.size()};
-  RangeLeases& leases = get_range_leases(request);
-  // For an append the kernel's offset is only the size that this host saw last.
-  auto change =
-      request.run_until_abandoned(is_append ? leases.append_bytes(inode_id, handle.file, data)
-                                            : leases.write_bytes(inode_id, handle.file, offset, data));
+  const bool is_append = kind == WriteKind::kAppend;
+  auto change = request.run_until_abandoned(buffer_bytes(request, handle, kind, offset, data));
   const uint64_t old_size = handle.file.get_cached_attributes().size;
   const ByteRange changed_range = is_append ? ByteRange{old_size, old_size + data.size()} : range;
   RIDGE_CO_TRY(
@@ -179,6 +203,41 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, bool i
   if (is_offset_old) co_await context.refresher.refresh_inode(inode_id);
   co_await context.refresher.wait_for_repeated_refresh(inode_id);
   co_return {};
+}
+
+// A write at the end of the file needs no flags. One over other bytes is refused without them: a repeated
+// append then starts at the new size, and a repeated overwrite at no possible size.
+Task<Status> write_at_possible_size(Request& request, FileHandle& handle, int flags, DirectTransfer transfer,
+                                    Bytes data) {
+  MountContext& context = request.get_context();
+  const uint64_t offset = transfer.offset;
+  const auto write = [&](WriteKind kind) { return write_bytes(request, handle, flags, kind, offset, data); };
+  const auto is_not_at_end = [&](const Status& status) {
+    return status.has_error_code(ErrorCode::kInterrupted) && !request.is_abandoned();
+  };
+  // The only writer asks the shard for the size once. That costs more than the flags of a file's only write.
+  // Unlike an append, a write to two chunks can take two commits.
+  if (offset > 0 && offset == handle.file.get_cached_attributes().size &&
+      offset % kChunkSize + data.size() <= kChunkSize &&
+      get_range_leases(request).has_whole_file(transfer.inode_id)) {
+    const Status status = co_await write(WriteKind::kAtPossibleSize);
+    if (!is_not_at_end(status)) co_return status;
+  }
+  const AppendFlag flag =
+      co_await find_append_flag(transfer, data, /*is_at_possible_size=*/true, context.notification_threads);
+  if (flag != AppendFlag::kUnknown)
+    co_return co_await write(flag == AppendFlag::kAppend ? WriteKind::kAppend : WriteKind::kAtOffset);
+
+  if (handle.file.has_unleased_changes()) co_await handle.file.flush();
+  const Status status = co_await write(WriteKind::kAtPossibleSize);
+  if (!is_not_at_end(status)) co_return status;
+  // A size from before a truncation stays possible, so an error would repeat. Such a write replaces no bytes.
+  if (handle.file.get_cached_attributes().size < offset) co_return co_await write(WriteKind::kAtOffset);
+  // Without these two, the repeated write would fail too.
+  RIDGE_CO_TRY(check_mount_path(request));
+  RIDGE_CO_TRY(co_await fetch_size(request.get_client(), handle.file.get_inode_id()));
+  co_await context.page_cache.refresh_size(transfer.inode_id);
+  co_return status;
 }
 
 Task<bool> wait_for_event(std::shared_ptr<Event> event) {
@@ -198,22 +257,25 @@ Task<bool> is_inode_unlocked(InodeRefresher& refresher, InodeId inode_id, std::s
   co_return result.value_or(false);
 }
 
-Task<bool> is_append_request(MountContext& context, DirectTransfer transfer, Bytes data, int open_flags) {
+Task<WriteKind> classify_write(MountContext& context, DirectTransfer transfer, Bytes data, int open_flags) {
   // The write of a killed caller fails in the kernel before its handler has ended.
   const bool is_at_possible_size =
       context.page_cache.record_write_request(transfer.inode_id,
                                               {transfer.offset, transfer.offset + transfer.size}) ||
-      !context.abandoned_changes.empty();
+      context.abandoned_node_ids.contains(to_integer(transfer.inode_id));
+  if ((open_flags & O_APPEND) == 0)
+    co_return is_at_possible_size ? WriteKind::kAtPossibleSize : WriteKind::kAtOffset;
   const auto next_write =
       is_at_possible_size ? nullptr : context.page_cache.get_next_write_event(transfer.inode_id);
-  const std::optional<bool> flag =
+  const AppendFlag flag =
       co_await find_append_flag(transfer, std::move(data), is_at_possible_size, context.notification_threads);
-  const bool is_append = flag.value_or((open_flags & O_APPEND) != 0);
-  if (!is_append || is_at_possible_size) co_return is_append;
+  if (flag == AppendFlag::kNoAppend) co_return WriteKind::kAtOffset;
+  if (is_at_possible_size) co_return WriteKind::kAppend;
   // The submitter of an asynchronous overwrite does not wait, so its flags may be missed or another call's.
   const Result<uint64_t> kernel_size = co_await context.refresher.read_kernel_size(transfer.inode_id);
-  if (!kernel_size || *kernel_size <= transfer.offset) co_return true;
-  co_return !co_await is_inode_unlocked(context.refresher, transfer.inode_id, next_write);
+  if (!kernel_size || *kernel_size <= transfer.offset) co_return WriteKind::kAppend;
+  const bool is_unlocked = co_await is_inode_unlocked(context.refresher, transfer.inode_id, next_write);
+  co_return is_unlocked ? WriteKind::kAtOffset : WriteKind::kAppend;
 }
 
 Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset, Bytes data) {
@@ -228,10 +290,9 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
                                                            {min_kernel_size, offset + transfer.size + 1});
   };
   // The inspections of concurrent writes overlap, and the writes then run in the order of their requests.
-  std::optional<bool> is_append;
+  std::optional<WriteKind> kind;
   TaskGroup inspection;
-  inspection.spawn(
-      store_result(is_append_request(request.get_context(), transfer, data, info.flags), is_append));
+  inspection.spawn(store_result(classify_write(request.get_context(), transfer, data, info.flags), kind));
   const Semaphore::Permit permit = co_await handle->write_mutex.acquire();
   const bool had_failed_write = std::exchange(handle->has_failed_write, true);
   co_await inspection.join();
@@ -246,14 +307,20 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
     if (handle->file.get_cached_attributes().size == 0 &&
         request.get_context().locks.has_exclusive_flock(handle->file.get_inode_id(), info.fh))
       info.flags |= O_DSYNC;
-    status = co_await report_save(
-        request, *handle, write_bytes(request, *handle, info.flags, *is_append, offset, std::move(data)));
+    auto write = kind == WriteKind::kAtPossibleSize
+                     ? write_at_possible_size(request, *handle, info.flags, transfer, std::move(data))
+                     : write_bytes(request, *handle, info.flags, *kind, offset, std::move(data));
+    status = co_await report_save(request, *handle, std::move(write));
   }
   if (!status) {
     const Result<uint64_t> kernel_size =
         co_await request.get_context().refresher.read_kernel_size(transfer.inode_id);
     // An extending write holds the inode's lock until its reply, so no append has chosen an earlier size.
     if (kernel_size && !request.is_abandoned()) min_kernel_size = std::min(*kernel_size, offset + size);
+    if (kernel_size && !request.is_abandoned() && *kernel_size > offset + size) {
+      std::move(restore_sizes).Cancel();
+      request.get_context().page_cache.record_failed_overwrite(transfer.inode_id, offset + size);
+    }
     co_return status;
   }
   handle->has_failed_write = had_failed_write;
@@ -313,6 +380,7 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
     RIDGE_CO_TRY(co_await report_save(request, *destination_handle, std::move(save)));
   }
   co_await prepare_write_reply(request, *destination_handle, destination_offset + data.size());
+  page_cache.record_possible_sizes(destination_handle->leased_inode_id, {range.end, range.end + 1});
   if (request.reply(fuse_reply_write, data.size()) && !data.empty())
     page_cache.record_minimum_size(destination_handle->leased_inode_id, range.end);
   co_return {};

@@ -65,9 +65,17 @@ Task<Result<bool>> PageCache::add_file(const OpenFile& file, uint64_t recall_cou
   co_return has_changed;
 }
 
+bool PageCache::File::is_possible_size(uint64_t size) const {
+  return !intersect_ranges(possible_sizes, {{size, size + 1}}).empty();
+}
+
 void PageCache::File::add_possible_sizes(ByteRange sizes) {
   min_recent_size = std::min(min_recent_size, sizes.begin);
   possible_sizes = unite_ranges(possible_sizes, {sizes});
+  if (sizes.begin <= write_end) {
+    possible_sizes = unite_ranges(possible_sizes, {{write_end, write_end + 1}});
+    is_write_end_inferred = false;
+  }
   if (possible_sizes.size() > kMaxSizeRangeCount) possible_sizes = fill_gaps(possible_sizes, kMaxFileSize);
 }
 
@@ -80,11 +88,23 @@ bool PageCache::record_write_request(InodeId inode_id, ByteRange range) {
   forced_sizes_.record_locked_request(inode_id);
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) return true;
-  const bool may_be_append =
-      !intersect_ranges(file->possible_sizes, {{range.begin, range.begin + 1}}).empty();
+  const bool may_be_append = file->is_possible_size(range.begin);
+  // Only further requests of the failed call could start at its end, and they precede this one. Without this,
+  // each write of a sequential overwrite would start at a possible size.
+  if (std::exchange(file->has_failed_overwrite, false) && file->is_write_end_inferred && !may_be_append &&
+      file->possible_sizes.back().end > file->write_end + 1)
+    file->possible_sizes = subtract_ranges(file->possible_sizes, {{file->write_end, file->write_end + 1}});
+  const bool was_end_possible = file->is_possible_size(range.end);
+  file->write_end = range.end;
   record_minimum_size(inode_id, range.end);
+  file->is_write_end_inferred = !was_end_possible;
   if (file->next_write_event) std::exchange(file->next_write_event, nullptr)->set();
   return may_be_append;
+}
+
+void PageCache::record_failed_overwrite(InodeId inode_id, uint64_t end_offset) {
+  if (const std::shared_ptr<File> file = find_file(inode_id); file && file->write_end == end_offset)
+    file->has_failed_overwrite = true;
 }
 
 std::shared_ptr<Event> PageCache::get_next_write_event(InodeId inode_id) {

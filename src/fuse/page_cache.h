@@ -69,6 +69,9 @@ class PageCache final : private ExternalCache {
   // Call it when a write request arrives. Returns false if `range` starts at no size that the kernel can have
   // had since the previous write, so that it is no append.
   bool record_write_request(InodeId inode_id, ByteRange range);
+  // Call it when the last write has failed, and the kernel's size was above its `end_offset` before the
+  // reply.
+  void record_failed_overwrite(InodeId inode_id, uint64_t end_offset);
   // Call it right after record_write_request(). The event is set by its next call.
   std::shared_ptr<Event> get_next_write_event(InodeId inode_id);
   // The kernel's size is at least `size` when the present holder of the inode's lock releases it.
@@ -136,6 +139,7 @@ class PageCache final : private ExternalCache {
   };
   struct File {
     void add_thread(pid_t thread_id);
+    bool is_possible_size(uint64_t size) const;
     void add_possible_sizes(ByteRange sizes);
     void add_possible_size(uint64_t size) { add_possible_sizes({size, size + 1}); }
     // Returns true if some cached pages disagree with `size`.
@@ -151,8 +155,11 @@ class PageCache final : private ExternalCache {
     uint64_t unconfirmed_size = 0;   // Set by a write that extended the last page, if the kernel may lack it.
     RangeList recently_read_ranges;  // Since the last run_write() of their bytes.
     RangeList possible_sizes;  // Includes each offset that the kernel can have chosen for the next append.
-    uint64_t min_recent_size = 0;  // Of those that were added since `refresh_count` was zero.
-    uint32_t refresh_count = 0;    // Of the running calls of refresh_size() and remove_earlier_sizes().
+    uint64_t write_end = 0;    // Of the last write request. The kernel raises a smaller size to it.
+    bool is_write_end_inferred = false;  // Only that request has added it to `possible_sizes`.
+    bool has_failed_overwrite = false;   // See record_failed_overwrite().
+    uint64_t min_recent_size = 0;        // Of those that were added since `refresh_count` was zero.
+    uint32_t refresh_count = 0;          // Of the running calls of refresh_size() and remove_earlier_sizes().
     uint32_t locked_request_count = 0;
     bool is_waiting_for_lock = false;
     Condition lock_state_changed;              // For the previous two.

@@ -143,7 +143,8 @@ Task<SystemCall> read_system_call(pid_t thread_id, Duration max_cpu_time) {
     if (const auto cpu_time_ns =
             poll_count % kCpuTimePollCount == 0 ? find_cpu_time_if_runnable(thread_id) : std::nullopt) {
       if (!start_cpu_time_ns) start_cpu_time_ns = cpu_time_ns;
-      if (std::chrono::nanoseconds(*cpu_time_ns - *start_cpu_time_ns) >= max_cpu_time) break;
+      call.is_running = std::chrono::nanoseconds(*cpu_time_ns - *start_cpu_time_ns) >= max_cpu_time;
+      if (call.is_running) break;
     }
     co_await sleep_for(kRunningPollInterval);
   }

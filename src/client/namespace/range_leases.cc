@@ -1,5 +1,7 @@
 #include "client/namespace/range_leases.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/simulation_hooks.h"
 
 namespace ridge {
@@ -23,6 +25,7 @@ Task<Result<uint64_t>> RangeLeases::lease_range(InodeId inode_id, File& file, Ra
   if (file.has_whole_file && get_time() < get_expiry_time_(inode_id)) co_return file.incarnation;
   const uint64_t recall_count = file.recall_count;
   RIDGE_CO_ASSIGN(const LeaseRangeReply reply, co_await send_request(inode_id, file, action, range));
+  file.has_current_size = false;
   if (reply.incarnation != file.incarnation) {
     // The shard may refuse the earlier writes. No call may read them, or fail with them.
     if (file.incarnation != 0) co_await buffers_.flush_leased_writes(inode_id);
@@ -76,6 +79,31 @@ Task<Status> RangeLeases::write_bytes(InodeId inode_id, OpenFile& handle, uint64
   co_return {};
 }
 
+Task<Status> RangeLeases::write_at_end(InodeId inode_id, OpenFile& handle, uint64_t offset, ByteChain data,
+                                       std::function<Task<Result<uint64_t>>()> fetch_size) {
+  const std::shared_ptr<File> file = files_.at(inode_id);
+  const uint64_t recall_count = file->recall_count;
+  RIDGE_CO_TRY(check_file_range(offset, data.size()));
+  RIDGE_CO_ASSIGN(const uint64_t incarnation, co_await lease_range(inode_id, *file, RangeLeaseAction::kWrite,
+                                                                   {offset, offset + data.size()}));
+  Result<uint64_t> size = handle.get_cached_attributes().size;
+  if (!file->has_current_size) size = co_await fetch_size();
+  // An append without a lease has no offset yet.
+  if (incarnation == 0 || file->recall_count != recall_count || handle.has_unleased_changes() || !size ||
+      *size != offset || handle.get_cached_attributes().size != offset) {
+    co_return make_error(ErrorCode::kInterrupted, "offset {} may not be the end of inode {}", offset,
+                         inode_id);
+  }
+  file->has_current_size = file->has_whole_file;
+  ++file->end_write_count;
+  const absl::Cleanup finish_write = [&] {
+    --file->end_write_count;
+    file->end_write_finished.notify_all();
+  };
+  handle.set_lease_incarnation(incarnation);
+  co_return co_await handle.write(offset, std::move(data), WriteSource::kLeasedCall);
+}
+
 Task<Status> RangeLeases::append_bytes(InodeId inode_id, OpenFile& handle, ByteChain data) {
   const std::shared_ptr<File> file = files_.at(inode_id);
   RIDGE_CO_TRY(co_await lease_range(inode_id, *file, RangeLeaseAction::kRead, kWholeFile));
@@ -99,6 +127,8 @@ Task<> RangeLeases::handle_recall(InodeId inode_id) {
   } else {
     invalidate_leases(inode_id);
   }
+  for (const auto file = find_file(inode_id); file && file->end_write_count > 0;)
+    co_await file->end_write_finished.wait();
   if (!RIDGE_IS_BUG_PLANTED("range-recall-answered-before-flush"))
     co_await buffers_.flush_leased_writes(inode_id);
 }

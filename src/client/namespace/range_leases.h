@@ -44,6 +44,12 @@ class RangeLeases {
   Task<Status> wait_for_other_writes(InodeId inode_id, ByteRange range);
   // OpenFile::write() under a lease. Bytes that no lease covers are committed before it returns.
   Task<Status> write_bytes(InodeId inode_id, OpenFile& handle, uint64_t offset, ByteChain data);
+  // The same if `offset` is the end of the file, and no other client can extend it first. The write then
+  // equals an append. Otherwise it writes nothing, and returns kInterrupted. `fetch_size` asks the shard for
+  // the size, and applies the buffered writes.
+  Task<Status> write_at_end(InodeId inode_id, OpenFile& handle, uint64_t offset, ByteChain data,
+                            std::function<Task<Result<uint64_t>>()> fetch_size);
+  bool has_whole_file(InodeId inode_id) const { return files_.at(inode_id)->has_whole_file; }
   // OpenFile::append(). It is leased only on the file's only writer, and is buffered in any case.
   Task<Status> append_bytes(InodeId inode_id, OpenFile& handle, ByteChain data);
 
@@ -67,6 +73,9 @@ class RangeLeases {
     uint64_t incarnation = 0;  // No buffered write has another one.
     bool has_whole_file = false;
     bool has_leased_append = false;
+    bool has_current_size = false;  // The size was fetched under the present lease of the whole file.
+    uint32_t end_write_count = 0;   // Of the calls of write_at_end() that wait for buffer space.
+    Condition end_write_finished;
   };
 
   std::shared_ptr<File> find_file(InodeId inode_id) const;
