@@ -104,7 +104,7 @@ def test_handled_signal_fails_no_write_from_a_mapping(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=1)
     with block_page_reads(cluster, tmp_path / "mount", "os.write(output, mapping)") as (reader,):
         reader.send_signal(signal.SIGUSR1)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            reader.wait(90)
-        exit_code = reader.poll()
-    assert exit_code is None
+        with pytest.raises(subprocess.TimeoutExpired):
+            reader.wait(45)  # After 60 s, the server would be declared lost.
+        cluster.run_local("start", "storage-0")
+        assert reader.wait(60) == 0
