@@ -43,25 +43,25 @@ class _ThreadState:
         self.block_count = 0  # The transactions that a `with` block will end.
 
 
-class _ThreadHistory(threading.local):
-    """Keeps a repeated end of a thread's transaction from ending that of another thread."""
-
-    has_completed = False  # The thread has ended a transaction, and has not written in one since.
-    pending_exit_count = 0  # The `with` blocks whose transaction it has ended before their exit.
+class _ThreadLocal(threading.local):
+    def __init__(self) -> None:
+        self.idle_state = _ThreadState()  # For files opened with autocommit=False outside a transaction.
+        self.joined_state: _ThreadState | None = None
+        self.has_completed = False  # The thread has ended a transaction, so a further end is a repetition.
+        self.pending_exit_count = 0  # The `with` blocks whose transaction it has ended before their exit.
 
 
 class RidgeTransaction(Transaction):  # type: ignore[misc]
     """Ends even if a commit fails. A nested transaction commits with the outermost one of its thread.
 
-    A thread that has not started one joins that of another thread, as fsspec's users expect of a worker.
+    The writes of another thread are outside it, unless that thread calls `join`.
     """
 
     def __init__(self, fs: Any) -> None:
         self.fs = fs
         self._states: dict[threading.Thread, _ThreadState] = {}
-        self._idle_state = _ThreadState()  # For files opened with autocommit=False outside a transaction.
         self._condition = threading.Condition()
-        self._history = _ThreadHistory()
+        self._local = _ThreadLocal()
 
     def __enter__(self) -> RidgeTransaction:
         with self._condition:
@@ -72,23 +72,33 @@ class RidgeTransaction(Transaction):  # type: ignore[misc]
         return self
 
     def __exit__(self, exception_type: object, *details: object) -> None:
-        if self._history.pending_exit_count > 0 and threading.current_thread() not in self._states:
-            self._history.pending_exit_count -= 1
+        if self._local.pending_exit_count > 0 and threading.current_thread() not in self._states:
+            self._local.pending_exit_count -= 1
         else:
             self._end_innermost(exception_type is None, is_exit=True)
 
+    @contextlib.contextmanager
+    def join(self, thread: threading.Thread) -> Iterator[None]:
+        """Makes the caller's writes in the block part of the transaction that `thread` has started."""
+        with self._condition:
+            if thread not in self._states:
+                raise RuntimeError(f"thread {thread.name} has no transaction on this file system")
+            previous_state, self._local.joined_state = self._local.joined_state, self._states[thread]
+        try:
+            yield
+        finally:
+            self._local.joined_state = previous_state
+
     def _get_state(self) -> _ThreadState:
         with self._condition:
-            if threading.current_thread() in self._states:
-                return self._states[threading.current_thread()]
-            if len(self._states) > 1:
-                raise RuntimeError(f"{len(self._states)} other threads have a transaction on this file "
-                                   "system; start one on this thread, or use another instance")
-            return next(iter(self._states.values()), self._idle_state)
+            state = self._states.get(threading.current_thread(), self._local.joined_state)
+            if state is not None and state not in self._states.values():
+                raise RuntimeError("the transaction that this thread has joined has ended")
+            return state or self._local.idle_state
 
     @property
     def is_active(self) -> bool:
-        return bool(self._states)
+        return threading.current_thread() in self._states or self._local.joined_state is not None
 
     @property
     def files(self) -> list[Any]:
@@ -100,10 +110,8 @@ class RidgeTransaction(Transaction):  # type: ignore[misc]
         with self._condition:
             state = self._get_state()
             state.call_count += 1
-            if state is not self._idle_state:
-                self._history.has_completed = False
         try:
-            yield None if state is self._idle_state else state.files
+            yield None if state is self._local.idle_state else state.files
         finally:
             with self._condition:
                 state.call_count -= 1
@@ -126,26 +134,26 @@ class RidgeTransaction(Transaction):  # type: ignore[misc]
 
     def _end_innermost(self, commit: bool, is_exit: bool) -> None:
         with self._condition:
-            is_own = threading.current_thread() in self._states
-            if self._states and not (is_own or is_exit or commit) and self._history.has_completed:
-                return
             state = self._get_state()
+            if not self.is_active and self._states:
+                if is_exit and len(self._states) == 1:  # The block was entered on another thread.
+                    [state] = self._states.values()
+                elif is_exit or not self._local.has_completed:
+                    raise RuntimeError("only the thread that started a transaction may end it")
             if is_exit:
                 state.block_count = max(state.block_count - 1, 0)
             elif state.block_count > len(state.first_file_indices):
-                if not is_own:
-                    if commit:
-                        return
-                    raise RuntimeError("cannot roll back the `with` block of another thread's transaction")
+                if threading.current_thread() not in self._states:
+                    raise RuntimeError("cannot end the `with` block of another thread's transaction")
                 state.block_count -= 1
-                self._history.pending_exit_count += 1
-            self._history.has_completed = True
+                self._local.pending_exit_count += 1
+            self._local.has_completed = True
             first_index = 0
             if state.first_file_indices:
                 first_index = state.first_file_indices.pop()
                 if commit:
                     return
-            elif state is not self._idle_state:
+            elif state is not self._local.idle_state:
                 self._states = {thread: other for thread, other in self._states.items() if other is not state}
                 self._condition.wait_for(lambda: state.call_count == 0 or not commit)
             files = state.files[first_index:]

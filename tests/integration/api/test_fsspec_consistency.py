@@ -247,11 +247,13 @@ def test_repeated_end_spares_the_transaction_of_another_thread(fs, path, is_bloc
     with concurrent.futures.ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
         if is_block:
             stack.enter_context(fs.transaction)
-            pool.submit(fs.end_transaction).result()
         else:
             fs.start_transaction()
-            stack.callback(lambda: pool.submit(fs.end_transaction).result())
+            stack.callback(fs.end_transaction)
         fs.pipe(path, b"data")
+        for should_commit in (False, True):
+            with pytest.raises(RuntimeError, match="only the thread that started"):
+                pool.submit(fs.transaction.complete, should_commit).result()
         pool.submit(end_twice).result()
         assert not fs.exists(path)
     assert fs.cat(path) == b"data"
@@ -260,7 +262,8 @@ def test_repeated_end_spares_the_transaction_of_another_thread(fs, path, is_bloc
 def test_transaction_block_may_end_on_another_thread(fs, path):
     with concurrent.futures.ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
         pool.submit(stack.enter_context, fs.transaction).result()
-        fs.pipe(path, b"data")
+        pool.submit(fs.pipe, path, b"data").result()
+        assert not fs.exists(path)
     assert fs.cat(path) == b"data"
 
 
@@ -286,15 +289,28 @@ def test_put_of_an_unnamed_file_stores_or_refuses_concurrent_writes(fs, path):
         assert fs.size(path) == writer.result()
 
 
-def test_worker_joins_only_an_unambiguous_transaction(fs, path):
+def call_in_main_transaction(fs, function, *arguments):
+    with fs.transaction.join(threading.main_thread()):
+        return function(*arguments)
+
+
+def test_rollback_keeps_the_files_of_another_thread(fs, path):
+    with concurrent.futures.ThreadPoolExecutor(1) as pool, pytest.raises(KeyError), fs.transaction:
+        pool.submit(fs.write_text, f"{path}-written", "data").result()
+        pool.submit(fs.pipe, f"{path}-piped", b"data").result()
+        raise KeyError
+    assert fs.cat(f"{path}-*") == {f"{path}-written": b"data", f"{path}-piped": b"data"}
+
+
+def test_worker_joins_the_transaction_that_it_names(fs, path):
     with concurrent.futures.ThreadPoolExecutor(1) as pool, concurrent.futures.ThreadPoolExecutor(1) as other:
         with fs.transaction:
-            pool.submit(fs.write_text, path, "joined").result()
-            assert not fs.exists(path)
             other.submit(fs.start_transaction).result()
-            with pytest.raises(RuntimeError, match="2 other threads"):
-                pool.submit(fs.pipe, path, b"refused").result()
+            pool.submit(call_in_main_transaction, fs, fs.write_text, path, "joined").result()
             other.submit(fs.end_transaction).result()
+            assert not fs.exists(path)
+        with pytest.raises(RuntimeError, match="has no transaction"):
+            pool.submit(call_in_main_transaction, fs, fs.pipe, path, b"refused").result()
     assert fs.cat(path) == b"joined"
 
 
@@ -305,13 +321,13 @@ def test_commit_waits_for_a_call_of_another_thread(fs, path):
         def items(self):
             yield f"{path}-first", b"first"
             is_started.set()
-            wait_until(lambda: not fs.transaction.is_active, "the commit has begun")
+            wait_until(lambda: not fs.transaction._states, "the commit has begun")
             yield f"{path}-second", b"second"
             assert not fs.exists(f"{path}-second")
 
     with concurrent.futures.ThreadPoolExecutor(1) as pool:
         with fs.transaction:
-            call = pool.submit(fs.pipe, SlowMapping())
+            call = pool.submit(call_in_main_transaction, fs, fs.pipe, SlowMapping())
             assert is_started.wait(120)
         assert fs.cat(f"{path}-*") == {f"{path}-first": b"first", f"{path}-second": b"second"}
         call.result()
