@@ -16,10 +16,11 @@ from stored_files import describe_tree
 
 
 @contextlib.contextmanager
-def extract_cluster(archive_name: str, directory: Path) -> Iterator[Cluster]:
+def extract_cluster(archive_name: str, directory: Path, member: str = ".") -> Iterator[Cluster]:
     directory.mkdir()
     archive = Path(__file__).with_name(f"{archive_name}.tar.xz")
-    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", archive, "-C", directory], check=True)
+    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", archive, "-C", directory,
+                    "--strip-components=1", member], check=True)
     # Concurrent runs need different loopback addresses.
     host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
     for path in directory.glob("*.toml"):

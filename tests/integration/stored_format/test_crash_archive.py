@@ -1,0 +1,129 @@
+"""Recovers the clusters that write_crash_archive.py killed in the middle of their work."""
+
+import json
+import os
+import re
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from file_trees import CHUNK_SIZE
+from harness import Cluster, wait_until
+from metadata_log import LogReader
+from stored_files import describe_tree
+from test_stored_format import extract_cluster
+
+ARCHIVE_NAME = "0.4.0-crashes"
+
+
+def select_scenarios(*names: str) -> pytest.MarkDecorator:
+    return pytest.mark.parametrize("cluster", names, indirect=True)
+
+
+@pytest.fixture
+def cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
+    with extract_cluster(ARCHIVE_NAME, tmp_path / "cluster", request.param) as opened_cluster:
+        yield opened_cluster
+
+
+def recover_cluster(cluster: Cluster) -> Path:
+    """Returns a mount point."""
+    cluster.run_local("up")
+    cluster.run("resync", "resume")
+    mount_point = cluster.mount("--cache", 0)
+    manifest = json.loads((cluster.directory / "manifest.json").read_text())
+    assert describe_tree(mount_point / "stable") == manifest
+    return mount_point
+
+
+def check_cluster(cluster: Cluster) -> None:
+    cluster.run("repair", "wait", "--timeout", "2m")
+    cluster.wait_for_resync()
+    cluster.run("mirror", "verify", "-r", "ridge:/")
+    cluster.run("fsck")
+
+
+def test_archive_has_the_kinds_of_key(tmp_path: Path) -> None:
+    archive = Path(__file__).with_name(f"{ARCHIVE_NAME}.tar.xz")
+    subprocess.run(["tar", "--extract", "--file", archive, "-C", tmp_path], check=True)
+    prefixes = set()
+    for directory in tmp_path.iterdir():
+        reader = LogReader(directory)
+        reader.read_all_batches()
+        prefixes |= reader.list_key_prefixes()
+    assert "".join(sorted(prefixes)) == "BCDFGHIKMNOPQRSTUVWXYabcdefghijklmnopqrsuvwxyz\xff"
+
+
+@select_scenarios("backlog", "reservation", "purged_sessions")
+def test_files_are_intact(cluster: Cluster) -> None:
+    recover_cluster(cluster)
+    check_cluster(cluster)
+
+
+@pytest.mark.slow
+@select_scenarios("sessions")
+def test_files_of_dead_clients_become_usable(cluster: Cluster) -> None:
+    mount_point = recover_cluster(cluster)
+    subprocess.run(["flock", mount_point / "stable/file", "true"], check=True)
+    with (mount_point / "stable/shared").open("a") as file:
+        file.write("new")
+    assert cluster.read_file("/stable/shared") == b"sharedmoremorenew"
+    assert (cluster.read_file("/expired"), cluster.read_file("/truncated")) == (b"expired", b"")
+    check_cluster(cluster)
+
+
+@select_scenarios("colocation")
+def test_colocated_blobs_are_separated(cluster: Cluster) -> None:
+    recover_cluster(cluster)
+    cluster.run("server", "enable", "storage-3")
+    wait_until(lambda: cluster.get_layout("/stable/colocated")["fault_tolerance"] == 3, "the blob has moved")
+    check_cluster(cluster)
+
+
+@select_scenarios("rename")
+def test_each_renamed_file_has_one_name(cluster: Cluster) -> None:
+    paths = recover_cluster(cluster).glob("renamed-*/*")
+    assert sorted((path.name, path.read_text()) for path in paths) == [(name, name) for name in "abcd"]
+    check_cluster(cluster)
+
+
+@select_scenarios("split")
+def test_split_is_completed(cluster: Cluster) -> None:
+    mount_point = recover_cluster(cluster)
+    for name in ("split", "split.mirror~2"):
+        with (mount_point / name).open("rb") as file:
+            assert {os.pread(file.fileno(), 5, index * CHUNK_SIZE) for index in range(1000)} == {b"chunk"}
+    cluster.run("fsck")
+
+
+@select_scenarios("deletion")
+def test_deletions_are_completed(cluster: Cluster) -> None:
+    assert os.listdir(recover_cluster(cluster)) == ["stable"]
+    wait_until(lambda: (status := cluster.get_status())["pending_deletion_count"] == 0
+               and status["referenced_bytes"] == 10000, "the blobs are deleted")
+    check_cluster(cluster)
+
+
+@select_scenarios("override")
+def test_override_is_completed(cluster: Cluster) -> None:
+    for name in ("logs", "run"):
+        (cluster.directory / name).mkdir()
+    cluster.run_local("start", "meta-0")
+    wait_until(lambda: cluster.run("metadata", "replicas", exit_code=None).returncode == 0, "meta-0 answers")
+    cluster.run("--config", cluster.directory / "node.toml", "metadata", "override", "meta-0", "--sole-voter",
+                "--accept-data-loss")
+    recover_cluster(cluster)
+    check_cluster(cluster)
+
+
+@select_scenarios("failed_save")
+def test_marked_file_stays_listed_until_it_is_replaced(cluster: Cluster) -> None:
+    mount_point = recover_cluster(cluster)
+    assert [row["path"] for row in cluster.run_json("lost", "list", exit_code=None)] == ["/limited/log"]
+    with (mount_point / "limited/log").open("rb", buffering=0) as file:
+        assert file.read(5) == b"saved"
+        with pytest.raises(OSError, match=re.escape("Input/output error")):
+            file.read(1)
+    cluster.write_file("/limited/log", b"new")
+    check_cluster(cluster)
