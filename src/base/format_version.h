@@ -9,7 +9,7 @@
 namespace ridge {
 
 // The newest version that this program supports. It opens all earlier ones.
-inline constexpr uint32_t kMaxFormatVersion = 4;
+inline constexpr uint32_t kMaxFormatVersion = 5;
 
 // Returns kProtocol if `subject`, such as a directory or the cluster, is too new for the program.
 inline Status check_format_version(std::string_view subject, uint32_t version,

@@ -9,7 +9,7 @@ namespace ridge {
 namespace {
 
 constexpr std::string_view kMagic = "RIDGEFS";
-constexpr uint8_t kWireVersion = 4;
+constexpr uint8_t kWireVersion = 5;
 constexpr size_t kMaxHandshakeFrameSize = 16 * kKiB;
 
 constexpr std::string_view kServerProofPurpose = "ridge server proof";

@@ -73,5 +73,5 @@ def test_start_errors_name_their_cause(start_cluster: Callable[..., Cluster], tm
     check_error(storage, tmp_path, b"tragets")
     identity_path = directory / "meta-0/node"
     version_field = b"metadata node\x10"
-    identity_path.write_bytes(identity_path.read_bytes().replace(version_field + b"\4", version_field + b"c"))
+    identity_path.write_bytes(identity_path.read_bytes().replace(version_field + b"\5", version_field + b"c"))
     check_error(meta, directory, b"has format version 99")

@@ -31,11 +31,11 @@ std::string encode_header(FrameHeader header) {
 
 BOTH_RUNTIMES_TEST(RpcBadInput, RefusesABadHandshake) {
   const EchoServer echo;
-  const std::string preamble = "RIDGEFS\x04";
+  const std::string preamble = "RIDGEFS\x05";
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"GET / HTTP/1.1\r\n\r\n", "does not use the RidgeFS protocol"},
       {"RIDGEFS\x02", "version 2, which is older"},
-      {"RIDGEFS\x05", "version 5, which is newer"},
+      {"RIDGEFS\x06", "version 6, which is newer"},
       {preamble + encode_frame({.type = FrameType::kRequest}), "expected a handshake frame"},
       {preamble + encode_header({.type = FrameType::kHello, .fields_size = kMiB}), "at most 16384 bytes"},
       {preamble + encode_frame({.type = FrameType::kHello}, "\xff"), "malformed"}};
@@ -54,7 +54,7 @@ BOTH_RUNTIMES_TEST(RpcBadInput, RefusesAWrongClientProof) {
   const EchoServer echo;
   const auto stream = co_await connect_raw(echo);
   const std::string input =
-      "RIDGEFS\x04" +
+      "RIDGEFS\x05" +
       encode_frame({.type = FrameType::kHello}, encode(Hello{.identity = make_test_key().identity})) +
       encode_frame({.type = FrameType::kProof}) +
       encode_frame(
