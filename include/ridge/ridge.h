@@ -188,7 +188,7 @@ int ridge_get_attributes(ridge_file* file, ridge_attributes* attributes);
 // ridge_write(), ridge_sync() and ridge_close() of the file fails.
 int ridge_sync(ridge_file* file);
 // Declares that the application will ignore the file's later results, as in a destructor. A failed save that
-// no earlier call has returned is then marked as lost.
+// no earlier call has returned then flags the file; see `ridge lost list`.
 int ridge_stop_reporting(ridge_file* file);
 // Syncs the file, and frees it whatever the result.
 int ridge_close(ridge_file* file);

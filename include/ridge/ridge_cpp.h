@@ -108,7 +108,7 @@ class Queue {
 };
 
 // Call close() to learn whether the writes were saved: the destructor closes too, but cannot report a
-// failure, so it marks the unsaved bytes as lost.
+// failure, so it flags the file; see `ridge lost list`.
 class File {
  public:
   explicit File(ridge_file* file) : file_(file) {}

@@ -50,6 +50,7 @@ struct WaitResult {
   uint64_t lost_file_count = 0;
   uint64_t unplaceable_file_count = 0;
   uint64_t nonredundant_file_count = 0;           // They do not affect `outcome`.
+  uint64_t failed_save_file_count = 0;            // Nor do these.
   std::vector<std::string> pending_server_names;  // Unreachable and not yet failed.
 };
 
@@ -64,16 +65,19 @@ Task<Result<WaitResult>> wait_for_resync(ClusterConnection& connection, WaitOpti
 // Waits until every server answers or is failed, and no blob remains to be rebuilt or drained.
 Task<Result<WaitResult>> wait_for_repair(ClusterConnection& connection, WaitOptions options = {});
 
+// A file has the first of these that applies.
+enum class LostState : uint8_t { kLost, kUnavailable, kFailedSave };
+
 struct LostFile {
   InodeId inode_id{};
-  std::string path;      // Empty for a file without a name.
-  bool is_lost = false;  // Otherwise it is unavailable.
-  RangeList ranges;      // All that cannot be read now.
+  std::string path;  // Empty for a file without a name.
+  LostState state = LostState::kLost;
+  RangeList ranges;  // All that cannot be read now.
   std::string reason;
 };
 
-// Calls `visitor` once for each file with bytes that cannot be read now. It then fails with kBusy if there
-// may be more.
+// Calls `visitor` once for each file with a failed save or with bytes that cannot be read now. It then fails
+// with kBusy if there may be more.
 Task<Status> list_lost_files(NamespaceClient& client, ClusterConnection& connection,
                              std::function<void(const LostFile&)> visitor);
 

@@ -10,6 +10,7 @@
 #include "admin/mirror_reader.h"
 #include "client/namespace/namespace_client.h"
 #include "layout/health.h"
+#include "protocol/failed_save_messages.h"
 #include "protocol/shard_admin_messages.h"
 
 namespace ridge {
@@ -237,6 +238,14 @@ Task<Status> FileAdmin::restore_file(InodeId inode_id, bool is_dry_run) {
   RIDGE_CO_ASSIGN(request.map_epoch, co_await implementation_->get_fresh_epoch());
   RIDGE_CO_TRY(co_await fetcher.get_caller().call_mutation(get_shard_id(inode_id), std::move(request)));
   co_return {};
+}
+
+Task<Result<bool>> FileAdmin::dismiss_failed_save(InodeId inode_id, bool is_dry_run) {
+  const LayoutFetcher& fetcher = implementation_->fetcher;
+  DismissFailedSaveRequest request{fetcher.make_header(), inode_id, is_dry_run};
+  RIDGE_CO_ASSIGN(const DismissFailedSaveReply reply,
+                  co_await fetcher.get_caller().call_mutation(get_shard_id(inode_id), std::move(request)));
+  co_return reply.was_flagged;
 }
 
 }  // namespace ridge

@@ -88,6 +88,8 @@ class FileAdmin {
   Task<Result<WaitOutcome>> wait_for_resync(InodeId inode_id, TimePoint deadline = TimePoint::max());
   // `ridge lost restore`.
   Task<Status> restore_file(InodeId inode_id, bool is_dry_run = false);
+  // `ridge lost dismiss`. Returns false if the file had no failed save.
+  Task<Result<bool>> dismiss_failed_save(InodeId inode_id, bool is_dry_run = false);
 
  private:
   class Implementation;

@@ -8,6 +8,7 @@
 
 #include "admin/cluster_admin.h"
 #include "admin/cluster_view.h"
+#include "protocol/failed_save_messages.h"
 
 namespace ridge {
 namespace {
@@ -61,6 +62,32 @@ std::string explain_damage(const DamagedFile& file, const ClusterMap& map) {
   return fmt::format("no other mirror or parity holds the current bytes, and {}", fmt::join(causes, ", "));
 }
 
+// What a shard has listed for one file. Either part may be empty.
+struct ListedFile {
+  DamagedFile damage;
+  FlaggedFile flag;
+};
+
+LostFile describe_file(InodeId inode_id, std::string path, const ListedFile& file, const ClusterMap& map) {
+  const auto& [damage, flag] = file;
+  LostFile result{inode_id, std::move(path), LostState::kFailedSave,
+                  unite_ranges(damage.lost_ranges, damage.unavailable_ranges)};
+  if (!result.ranges.empty()) {
+    result.state = damage.lost_ranges.empty() ? LostState::kUnavailable : LostState::kLost;
+    result.reason = explain_damage(damage, map);
+  }
+  if (flag.failed_save == FailedSave::kNone) return result;
+  if (!result.reason.empty()) result.reason += "; also, ";
+  if (flag.failed_save == FailedSave::kMappedStores) {
+    if (flag.size > 0) result.ranges = {{0, flag.size}};
+    result.reason += "a client failed to save stores into a mapping, so reads fail";
+  } else {
+    result.reason += "a client failed to save some writes, so the file has its earlier bytes";
+  }
+  result.reason += "; write it again, or run 'ridge lost dismiss'";
+  return result;
+}
+
 enum class Completeness : uint8_t { kPartial, kComplete };
 
 class LostFileLister {
@@ -71,7 +98,13 @@ class LostFileLister {
 
   Task<Result<Completeness>> list_shard(ShardId shard_id) {
     ListDamagedFilesRequest request{view_.map.epoch, view_.unreachable_target_ids};
-    absl::btree_map<InodeId, DamagedFile> files;
+    absl::btree_map<InodeId, ListedFile> files;
+    for (std::optional<InodeId> next_id = InodeId{}; next_id;) {
+      RIDGE_CO_ASSIGN(const ListFailedSavesReply reply,
+                      co_await connection_.call_shard(shard_id, ListFailedSavesRequest{*next_id}));
+      for (const FlaggedFile& flag : reply.files) files[flag.inode_id].flag = flag;
+      next_id = reply.next_inode_id;
+    }
     bool is_complete = true;
     Status status;
     TaskGroup lookups;
@@ -79,10 +112,11 @@ class LostFileLister {
       RIDGE_CO_ASSIGN(ListDamagedFilesReply reply, co_await connection_.call_shard(shard_id, request));
       is_complete &= !reply.is_partial;
       request.cursor = std::move(reply.next_cursor);
-      for (const DamagedFile& entry : reply.files) merge_entry(files[entry.inode_id], entry);
+      for (const DamagedFile& entry : reply.files) merge_entry(files[entry.inode_id].damage, entry);
       while (!files.empty() && (request.cursor.empty() || files.begin()->first < reply.end_inode_id)) {
         co_await lookups.join(kMaxPathLookupCount);
-        lookups.spawn(report_file(std::move(files.extract(files.begin()).mapped()), status));
+        auto entry = files.extract(files.begin());
+        lookups.spawn(report_file(entry.key(), std::move(entry.mapped()), status));
       }
     } while (!request.cursor.empty() && status);
     co_await lookups.join();
@@ -92,7 +126,6 @@ class LostFileLister {
 
  private:
   static void merge_entry(DamagedFile& file, const DamagedFile& entry) {
-    file.inode_id = entry.inode_id;
     file.lost_ranges = unite_ranges(file.lost_ranges, entry.lost_ranges);
     file.unavailable_ranges = unite_ranges(file.unavailable_ranges, entry.unavailable_ranges);
     for (const TargetId target_id : entry.target_ids) {
@@ -100,15 +133,14 @@ class LostFileLister {
     }
   }
 
-  Task<> report_file(DamagedFile file, Status& status) {
-    const Result<std::string> path = co_await client_.get_path(file.inode_id);
+  Task<> report_file(InodeId inode_id, ListedFile file, Status& status) {
+    const Result<std::string> path = co_await client_.get_path(inode_id);
     if (path.has_error_code(ErrorCode::kStaleHandle)) co_return;
     if (!path && !path.has_error_code(ErrorCode::kNotFound)) {
       status = path.error();
       co_return;
     }
-    visitor_({file.inode_id, path ? *path : "", !file.lost_ranges.empty(),
-              unite_ranges(file.lost_ranges, file.unavailable_ranges), explain_damage(file, view_.map)});
+    visitor_(describe_file(inode_id, path ? *path : "", file, view_.map));
   }
 
   NamespaceClient& client_;

@@ -51,6 +51,7 @@ class ClusterWait {
       result.lost_file_count += reply.lost_file_count;
       result.unplaceable_file_count += reply.unplaceable_file_count;
       result.nonredundant_file_count += reply.nonredundant_file_count;
+      result.failed_save_file_count += reply.failed_save_file_count;
     }
     return result;
   }

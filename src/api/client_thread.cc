@@ -45,7 +45,7 @@ void stop_all_threads() {
   OPENSSL_atexit(stop_all_threads);
 }
 
-void mark_unreported_writes_at_exit() {
+void flag_unreported_failures_at_exit() {
   // An exit without a failed save takes no lock, because programs call exit() in signal handlers.
   if (!FileWriter::has_any_failed()) return;
   const std::scoped_lock lock(threads_mutex);
@@ -56,14 +56,14 @@ void mark_unreported_writes_at_exit() {
   const auto deadline = std::chrono::steady_clock::now() + kExitTimeout;
   for (const std::future<void>& result : results) {
     if (result.wait_until(deadline) == std::future_status::timeout)
-      spdlog::error("timeout at exit: the bytes of a failed save may not be marked as lost");
+      spdlog::error("timeout at exit: a file with a failed save may not be flagged");
   }
 }
 
 // A handler that is registered at load runs after the application's, whose calls may still report a failure.
 // Unlike a destructor function, it runs before that of an OpenSSL which was initialized earlier.
 [[gnu::constructor]] void register_exit_handler() {
-  std::ignore = std::atexit(mark_unreported_writes_at_exit);
+  std::ignore = std::atexit(flag_unreported_failures_at_exit);
 }
 
 }  // namespace
@@ -126,7 +126,7 @@ std::future<void> ClientThread::start_exit_task() {
 }
 
 Task<> ClientThread::run_exit_task(std::promise<void> promise) {
-  if (client_ && !is_closing_) co_await client_->mark_unreported_writes();
+  if (client_ && !is_closing_) co_await client_->flag_unreported_failures();
   promise.set_value();
 }
 

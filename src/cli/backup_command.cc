@@ -65,7 +65,9 @@ Result<ExitCode> run_verify(const GlobalOptions& global, const BackupArguments& 
 Task<Status> connect_and_compare(std::string config_path, std::string path, FileChangeVisitor visitor) {
   RIDGE_CO_ASSIGN(const auto session, co_await Session::connect(std::move(config_path), std::nullopt));
   std::vector<InodeId> unreadable_ids;
-  const auto add_file = [&](const LostFile& file) { unreadable_ids.push_back(file.inode_id); };
+  const auto add_file = [&](const LostFile& file) {
+    if (!file.ranges.empty()) unreadable_ids.push_back(file.inode_id);
+  };
   Status listing;
   // Just after a restore, the shards are still asking the targets for their blobs.
   for (const TimePoint deadline = get_time() + 30s;; co_await sleep_for(200ms)) {

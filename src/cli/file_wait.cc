@@ -117,6 +117,10 @@ class FileWait {
         break;
       case WaitOutcome::kLost:
         return make_error(ErrorCode::kDataUnavailable, "some bytes are lost; see 'ridge lost list'");
+      case WaitOutcome::kFailedSave:
+        return make_error(
+            ErrorCode::kIo,
+            "a save failed, so it lacks some writes; write it again, or run 'ridge lost dismiss'");
       case WaitOutcome::kUnplaceable:
         return make_error(ErrorCode::kNoSpace,
                           "cannot be placed: too few failure domains are up, or they have no space");

@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kMinScrubPollInterval = 20ms;
 constexpr Duration kMaxScrubPollInterval = 1s;
 
+constexpr std::array kLostStateNames = {"lost", "unavailable", "failed-save"};  // By LostState.
+
 struct ScrubState {
   uint64_t target_count = 0;  // Without failed targets.
   uint64_t pending_target_count = 0;
@@ -26,7 +28,7 @@ struct ScrubState {
 
 Task<Result<ExitCode>> run_lost_list(ClusterContext context) {
   const auto print_file = [&](const LostFile& file) {
-    const char* state = file.is_lost ? "lost" : "unavailable";
+    const char* state = kLostStateNames.at(to_integer(file.state));
     if (context.is_json) {
       return context.output.write_json({{"path", file.path},
                                         {"state", state},
@@ -36,8 +38,8 @@ Task<Result<ExitCode>> run_lost_list(ClusterContext context) {
     }
     const std::string name =
         file.path.empty() ? fmt::format("unlinked inode {}", file.inode_id) : "ridge:" + file.path;
-    context.output.write_line(
-        fmt::format("{}: {} {}: {}", name, state, format_ranges(file.ranges), file.reason));
+    const std::string ranges = file.ranges.empty() ? "" : " " + format_ranges(file.ranges);
+    context.output.write_line(fmt::format("{}: {}{}: {}", name, state, ranges, file.reason));
   };
   RIDGE_CO_TRY(co_await list_lost_files(context.session.get_namespace(), context.session.get_connection(),
                                         print_file));
@@ -82,6 +84,23 @@ Task<Status> restore_file(FileBatch& batch, const StoreEntry& entry) {
 Task<Status> run_lost_restore(FileBatch& batch, const FileArguments& arguments) {
   return batch.visit_entries({.is_recursive = arguments.is_recursive, .should_visit_inode_once = true},
                              std::bind_front(restore_file, std::ref(batch)));
+}
+
+Task<Status> dismiss_file(FileBatch& batch, const StoreEntry& entry) {
+  const FileArguments& arguments = batch.get_arguments();
+  RIDGE_CO_ASSIGN(const bool was_flagged, co_await batch.get_session().get_file_admin().dismiss_failed_save(
+                                              entry.attributes.inode_id, arguments.is_dry_run));
+  if (was_flagged || !arguments.is_recursive) {
+    batch.get_report().add_success(get_file_name(entry),
+                                   was_flagged ? "dismissed the failed save" : "has no failed save",
+                                   {{"dismissed", was_flagged}});
+  }
+  co_return {};
+}
+
+Task<Status> run_lost_dismiss(FileBatch& batch, const FileArguments& arguments) {
+  return batch.visit_entries({.is_recursive = arguments.is_recursive, .should_visit_inode_once = true},
+                             std::bind_front(dismiss_file, std::ref(batch)));
 }
 
 Task<Result<ScrubState>> fetch_scrub_state(ClusterConnection& connection) {
@@ -170,10 +189,13 @@ void add_repair_commands(CommandLine& command_line) {
                       "Wait until every lost or drained blob is on another server",
                       std::bind_front(run_cluster_wait, wait_for_repair));
 
-  command_line.add_group("lost", "Files with bytes that cannot be read");
-  add_cluster_command(command_line, "lost list", "List the lost and the unavailable files", run_lost_list);
+  command_line.add_group("lost", "Files with bytes that cannot be read, or were not saved");
+  add_cluster_command(command_line, "lost list",
+                      "List the lost and the unavailable files, and the failed saves", run_lost_list);
   add_file_command(command_line, "lost restore", "Return damaged files to their last protected contents",
                    {.is_mutating = true}, std::make_shared<FileArguments>(), run_lost_restore);
+  add_file_command(command_line, "lost dismiss", "Accept the last saved contents of files with a failed save",
+                   {.is_mutating = true}, std::make_shared<FileArguments>(), run_lost_dismiss);
 
   command_line.add_group("scrub", "Check the blobs on every disk against their checksums");
   add_cluster_command(command_line, "scrub start", "Start a pass on every target", run_scrub_start);

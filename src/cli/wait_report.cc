@@ -37,11 +37,16 @@ Task<Result<ExitCode>> run_cluster_wait(ClusterWait wait, ClusterContext context
                                {"lost_file_count", result.lost_file_count},
                                {"unplaceable_file_count", result.unplaceable_file_count},
                                {"nonredundant_file_count", result.nonredundant_file_count},
+                               {"failed_save_file_count", result.failed_save_file_count},
                                {"pending_servers", result.pending_server_names}});
   } else if (result.nonredundant_file_count > 0) {
     context.output.write_line(
         fmt::format("{} files have no redundancy; see 'ridge find ridge:/ --unprotected'",
                     result.nonredundant_file_count));
+  }
+  if (!context.is_json && result.failed_save_file_count > 0) {
+    context.output.write_line(
+        fmt::format("{} files have a failed save; see 'ridge lost list'", result.failed_save_file_count));
   }
   if (is_protected) co_return ExitCode::kSuccess;
   if (is_pending)

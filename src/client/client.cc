@@ -128,7 +128,7 @@ Task<Status> Client::close() {
   ClientContext& context = implementation_->context;
   for (const auto& [inode_id, writer] : context.file_writers) writer->seal_buffers();
   co_await context.tasks.join();
-  for (const auto& [inode_id, writer] : context.file_writers) writer->mark_unsaved_bytes();
+  for (const auto& [inode_id, writer] : context.file_writers) writer->flag_unreported_failures();
   co_await context.tasks.join();
   context.retry_tasks.cancel_all();
 
@@ -140,10 +140,10 @@ Task<Status> Client::close() {
   co_return {};
 }
 
-Task<> Client::mark_unreported_writes() {
+Task<> Client::flag_unreported_failures() {
   std::vector<std::shared_ptr<FileWriter>> writers;
   for (const auto& [inode_id, writer] : implementation_->context.file_writers) {
-    writer->mark_unsaved_bytes();
+    writer->flag_unreported_failures();
     writers.push_back(writer->shared_from_this());
   }
   for (const auto& writer : writers) co_await writer->flush();
@@ -351,10 +351,6 @@ bool Client::has_open_leased_append(InodeId inode_id) {
 Generation Client::get_written_generation(InodeId inode_id) {
   const FileWriter* writer = implementation_->find_writer(inode_id);
   return writer == nullptr ? 0 : writer->get_written_generation();
-}
-
-void Client::set_mapping_search(std::function<Task<>(InodeId)> search) {
-  implementation_->context.mapping_search = std::move(search);
 }
 
 void Client::set_discard_handler(std::function<void(InodeId)> handler) {

@@ -26,9 +26,9 @@ class Client {
   // Commits all buffered writes, then releases the grants and the session. Returns the first failure to
   // commit that no handle has reported. No call may be running.
   Task<Status> close();
-  // For a process that exits with open files: marks the discarded writes that no call has reported as lost.
+  // For a process that exits with open files: flags each file with a failed save that no call has reported.
   // Other calls may be running, except close().
-  Task<> mark_unreported_writes();
+  Task<> flag_unreported_failures();
 
   Role get_role() const;  // Of the key.
   NamespaceClient& get_namespace();
@@ -102,8 +102,6 @@ class Client {
   Generation get_written_generation(InodeId inode_id);
   // `handler` is called when a failed save has discarded a file's buffered writes. It may be null.
   void set_discard_handler(std::function<void(InodeId)> handler);
-  // The discard first waits for `search`, which may call OpenFile::record_mapping(). It may be null.
-  void set_mapping_search(std::function<Task<>(InodeId)> search);
   // NamespaceClient::set_attributes(), ordered after the inode's buffered writes.
   Task<Result<Attributes>> set_attributes(Credentials credentials, InodeId inode_id, AttributeChange change);
 

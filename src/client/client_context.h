@@ -57,10 +57,9 @@ struct ClientContext {
   uint64_t fenced_write_count = 0;
   // The first failed save that no call has reported.
   std::optional<Error> unreported_failure;
-  std::function<void(InodeId)> discard_handler;   // See Client::set_discard_handler().
-  std::function<Task<>(InodeId)> mapping_search;  // See Client::set_mapping_search().
-  TaskGroup tasks;                                // Client::close() waits for these,
-  TaskGroup retry_tasks;                          // and cancels these.
+  std::function<void(InodeId)> discard_handler;  // See Client::set_discard_handler().
+  TaskGroup tasks;                               // Client::close() waits for these,
+  TaskGroup retry_tasks;                         // and cancels these.
 };
 
 // Returns the error for opening an inode that is not a regular file.

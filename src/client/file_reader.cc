@@ -124,6 +124,7 @@ std::optional<ByteChain> FileReader::find_cached_range(ByteRange range) {
   const FileLayout& layout = cached_view_->get_layout();
   const Chunk* chunk = cached_view_->find_chunk(range.begin / kChunkSize);
   if (context_.options.cache_bytes == 0 || chunk == nullptr ||
+      layout.failed_save == FailedSave::kMappedStores ||
       range.end > std::min(layout.size, get_chunk_range(chunk->index).end) ||
       context_.names.get_leases().find_attributes(initial_attributes_.inode_id, layout.layout_version) ==
           nullptr)
@@ -224,6 +225,11 @@ Task<Result<ByteChain>> FileReader::confirm_and_read(ByteRange range, std::optio
 
 Task<Result<ByteChain>> FileReader::read_view(std::shared_ptr<const LayoutView> view, ByteRange range,
                                               ReadPurpose purpose) {
+  if (view->get_layout().failed_save == FailedSave::kMappedStores) {
+    co_return Error{
+        ErrorCode::kIo,
+        "stores into a mapping of the file were not saved; write it again, or run 'ridge lost dismiss'"};
+  }
   range = view->get_readable_prefix(range);
   if (purpose == ReadPurpose::kDemand) purpose = get_demand_purpose();
   const std::vector<const Chunk*> chunks = view->find_chunks(range);

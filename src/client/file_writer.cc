@@ -83,7 +83,6 @@ Task<> FileWriter::wait_for_buffer_space() {
 }
 
 Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source) {
-  if (source == WriteSource::kMapping) record_mapping(caller);
   for (uint64_t position = 0; position < data.size();) {
     co_await wait_for_buffer_space();
     if (source != WriteSource::kMapping) RIDGE_CO_TRY(report_failure(caller));
@@ -131,16 +130,10 @@ std::unique_ptr<FileWriter::Change> FileWriter::create_buffer(const Credentials&
 
 void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data,
                                WriteSource source) {
-  change.record_caller(source == WriteSource::kMapping ? kMappingCallerId : caller.id,
-                       {offset, offset + data.size()});
+  const uint64_t caller_id = source == WriteSource::kMapping ? kMappingCallerId : caller.id;
+  if (std::ranges::count(change.caller_ids, caller_id) == 0) change.caller_ids.push_back(caller_id);
+  if (source == WriteSource::kMapping) change.write_back_caller_id = caller.id;
   if (caller.credentials.user_id != 0) change.credentials = caller.credentials;
-  if (change.lock_fences.empty()) change.fenced_generation = attributes_.data_generation;
-  // A write-back is accepted after the loss of a lock, so `attributes_` can include the next holder's saves.
-  if (source == WriteSource::kMapping) {
-    for (const SessionFence& fence : caller.credentials.lock_fences) {
-      change.fenced_generation = std::min(change.fenced_generation, get_checked_generation(fence));
-    }
-  }
   change.lock_fences.insert(caller.credentials.lock_fences.begin(), caller.credentials.lock_fences.end());
   for (const SessionFence& fence : caller.credentials.lock_fences)
     context_.fenced_write_sequences[{initial_inode_id_, fence}] = ++context_.fenced_write_count;
@@ -341,20 +334,6 @@ Task<> FileWriter::wait_for_concurrent_commit(const Attributes& attributes) {
   if (attributes.data_generation > attributes_.data_generation) attributes_ = attributes;
 }
 
-Generation FileWriter::get_checked_generation(SessionFence fence) const {
-  const auto entry = checked_generations_.find(fence);
-  return entry == checked_generations_.end() ? recorded_generation_ : entry->second;
-}
-
-void FileWriter::record_generation(std::span<const SessionFence> checked_fences) {
-  absl::btree_map<SessionFence, Generation> generations;
-  for (const SessionFence& fence : context_.caller.get_lock_fences().list_unconfirmed_fences())
-    generations[fence] = get_checked_generation(fence);
-  for (const SessionFence& fence : checked_fences) generations.erase(fence);
-  checked_generations_ = std::move(generations);
-  recorded_generation_ = attributes_.data_generation;
-}
-
 void FileWriter::apply_buffered_writes(Attributes& attributes) {
   if (attributes.data_generation < attributes_.data_generation) {
     // A commit finished while the request for `attributes` was in flight.
@@ -365,7 +344,6 @@ void FileWriter::apply_buffered_writes(Attributes& attributes) {
     attributes.data_generation = attributes_.data_generation;
   } else if (!is_commit_in_flight_) {
     attributes_ = attributes;
-    record_generation();
   }
   const bool has_queued_bytes =
       std::ranges::any_of(queue_, [](const auto& change) { return !change->operation; });

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <deque>
 #include <functional>
@@ -13,6 +14,7 @@
 #include "client/open_file.h"
 #include "client/save_check.h"
 #include "client/unsynced_ranges.h"
+#include "protocol/failed_save_messages.h"
 #include "protocol/file_messages.h"
 
 namespace ridge {
@@ -56,13 +58,11 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<> finish_create();
 
   // A failed save is reported by the later calls of each caller that wrote some of its bytes. If one of them
-  // is removed first, its own bytes are marked as lost in the layout. Removing a caller again has no effect.
+  // is removed first, the file is flagged (FileLayout::failed_save). A write-back does not say which mapping
+  // was stored into, so any caller with `is_read_write` can report failed stores. They make the file
+  // unreadable if none does. Removing a caller again has no effect.
   Caller add_caller(Credentials credentials, bool is_read_write);
   void remove_caller(const Caller& caller);
-  // A write-back does not say which mapping was stored into. So any caller with a mapping can report the
-  // failed save of such bytes, which are marked only if none of them does.
-  void record_mapping(const Caller& caller);
-  bool has_mapping(const Caller& caller) const { return mapping_caller_ids_.contains(caller.id); }
   // Returns an error if a page read of `range` would undo stores in a mapping whose user may not know that.
   Status check_discarded_stores(ByteRange range) const;
   void accept_discarded_stores(const Caller& caller);
@@ -70,11 +70,12 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   bool has_unreported_failure(const Caller& caller) const;
   // Returns the last failed save since the caller was added.
   Status report_failure(const Caller& caller);
-  // Returns an error if `range` has discarded bytes whose failure is neither reported nor marked yet.
-  Status check_unsaved_range(ByteRange range) const;
-  // Queues the changes that mark the discarded bytes as lost: one caller's, or those of all callers.
-  void mark_unsaved_bytes(uint64_t caller_id);
-  void mark_unsaved_bytes();
+  // Returns an error if `range` has discarded bytes, and `caller` can have no other notice of that.
+  Status check_unsaved_range(const Caller& caller, ByteRange range) const;
+  // Queues the change that flags the file, if `caller` has an unreported failure.
+  void flag_unreported_failure(const Caller& caller);
+  // The same as if all callers had been removed.
+  void flag_unreported_failures();
   // True once any writer of this process has discarded its buffers. Async-signal-safe.
   static bool has_any_failed();
 
@@ -115,23 +116,27 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void apply_buffered_writes(Attributes& attributes);
   Task<> wait_for_concurrent_commit(const Attributes& attributes);
   const Attributes& get_committed_attributes() const { return attributes_; }
-  // Records that the committed attributes precede the loss of `checked_fences`, and of each confirmed lock.
-  void record_generation(std::span<const SessionFence> checked_fences = {});
   Generation get_written_generation() const { return written_generation_; }
   const std::shared_ptr<const FileLayout>& get_layout() const { return layout_; }
 
  private:
-  // Returns the newest generation that is known to precede the loss of `fence`.
-  Generation get_checked_generation(SessionFence fence) const;
-
   static constexpr uint64_t kMappingCallerId = 0;  // Of all bytes with WriteSource::kMapping.
 
   struct Change;
   using Operation = std::function<Task<Result<ChangeContentsReply>>()>;
   using OperationResult = SharedResult<Result<Attributes>>;
-  struct UnreportedWrite {
+  // The failed saves that some caller has not reported.
+  struct UnreportedFailure {
+    bool is_pending() const { return !writer_ids.empty() || store_flag != FailedSave::kNone; }
+
     Credentials credentials;
-    UnsavedWrite write;
+    std::optional<Generation> generation;  // See FlagFailedSaveRequest.
+    RangeList ranges;                      // The discarded bytes, without appends.
+    absl::btree_set<uint64_t> writer_ids;  // Each of these callers must report it.
+    // One of these callers must report it. Empty unless it discarded stores.
+    absl::btree_set<uint64_t> store_reporter_ids;
+    FailedSave store_flag = FailedSave::kNone;   // For the case that none does.
+    FailedSave queued_flag = FailedSave::kNone;  // The highest that needs no further request.
   };
 
   std::unique_ptr<Change> create_buffer(const Credentials& credentials,
@@ -171,6 +176,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // The commit of `change` has produced `generation`.
   void record_unsynced_ranges(const Change& change, Generation generation);
   Task<Status> synchronize_mirrors(Credentials credentials);
+  // Returns the keys of `unsynced_ranges_` that a sync of `caller` answers for.
+  absl::InlinedVector<uint64_t, 2> list_synced_writers(const Caller& caller) const;
   // Returns nullopt if the receipts and replies since the start of `call` confirm all that it covers.
   std::optional<SaveCheck> plan_save_check(const Caller& caller, SyncCall call) const;
   Task<Status> confirm_commits(const Caller& caller, SyncCall call);
@@ -190,17 +197,18 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<> discard_buffers(Error error);
   // Returns the last failure, unless buffered writes replace all of `ranges`, which lie in `range`.
   Status check_ranges_are_replaced(RangeList ranges, ByteRange range) const;
-  void record_unreported_writes();
-  void mark_unreported_writes(uint64_t caller_id);
-  // Removes the `ranges` that this writer's commit of `generation` has replaced from `unreported_writes_`.
-  void supersede_unreported_writes(const RangeList& ranges, Generation generation);
+  void record_discarded_change(const Change& change);
+  void flag_removed_callers();
+  void queue_flag(FailedSave failed_save);
+  // Call it for the `ranges` that a commit of this writer has replaced.
+  void supersede_discarded_ranges(const RangeList& ranges);
   Task<Result<ChangeContentsReply>> run_truncation(Operation operation);
   Task<Result<ChangeContentsReply>> run_hole_punch(Operation operation, ByteRange range);
-  Task<Result<ChangeContentsReply>> send_unsaved_write(Credentials credentials, UnsavedWrite write);
+  Task<Result<ChangeContentsReply>> send_flag(FlagFailedSaveRequest request);
   // Until the shard has this request, it retains the contents from before O_TRUNC instead of later ones.
   Task<Result<ChangeContentsReply>> send_truncation_end(Credentials credentials);
   Task<> resend_truncation_end(std::shared_ptr<FileWriter> self, Credentials credentials);
-  Task<> resend_unsaved_write(std::shared_ptr<FileWriter> self, Credentials credentials, UnsavedWrite write);
+  Task<> resend_flag(std::shared_ptr<FileWriter> self, FlagFailedSaveRequest request);
 
   ClientContext& context_;
   const InodeId initial_inode_id_;
@@ -225,9 +233,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   uint64_t barrier_sequence_ = 0;  // is not a write at a known offset;
   uint64_t flushed_sequence_ = 0;  // a flush() waits for.
 
-  Generation recorded_generation_ = attributes_.data_generation;  // At the open or record_generation().
-  // For each fence that may have been lost by then, the last `recorded_generation_` that preceded its loss.
-  absl::btree_map<SessionFence, Generation> checked_generations_;
+  const Generation initial_generation_ = attributes_.data_generation;
   Generation written_generation_ = 0;       // Of this writer's last commit.
   Generation synchronized_generation_ = 0;  // Known to be on all mirrors.
   uint64_t recall_count_ = 0;               // Of the changes whose reply had `is_invalidation_pending`.
@@ -241,19 +247,16 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   uint64_t last_caller_id_ = 0;
   absl::btree_set<uint64_t> caller_ids_;
-  absl::btree_set<uint64_t> mapping_caller_ids_;
-  absl::btree_map<uint64_t, UnsyncedRanges>
-      unsynced_ranges_;  // By caller id, since its last SyncKind::kSync.
-  // Those of `mapping_caller_ids_` that can still report the unreported writes of kMappingCallerId.
-  absl::btree_set<uint64_t> mapping_reporter_ids_;
+  // By caller id, since its last SyncKind::kSync. All of `read_write_caller_ids_` share those of
+  // kMappingCallerId.
+  absl::btree_map<uint64_t, UnsyncedRanges> unsynced_ranges_;
   absl::btree_set<uint64_t> read_write_caller_ids_;
   // The discarded bytes of kMappingCallerId, until each caller with O_RDWR is removed or has accepted that.
   RangeList discarded_store_ranges_;
   absl::btree_set<uint64_t> uninformed_caller_ids_;
   uint64_t failure_count_ = 0;
   Error last_failure_;
-  // The discarded bytes of each caller that has not been given the error, by its id.
-  absl::btree_multimap<uint64_t, UnreportedWrite> unreported_writes_;
+  UnreportedFailure unreported_;
 
   uint64_t lease_incarnation_ = 0;
   uint64_t open_lease_incarnation_ = 0;  // Of all open buffers.

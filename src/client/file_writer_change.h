@@ -15,8 +15,6 @@ struct FileWriter::Change {
   bool is_append() const { return !operation && !chunk_index; }
   // Adds the buffered bytes in `range` to `extents`. Both have file offsets.
   void collect_extents(ByteRange range, std::vector<BufferedExtent>& extents) const;
-  // Call it before `range` of `buffer` is written.
-  void record_caller(uint64_t caller_id, ByteRange range);
   // Returns the file offsets of the buffered bytes.
   RangeList get_file_ranges() const;
 
@@ -26,17 +24,13 @@ struct FileWriter::Change {
   std::shared_ptr<OperationResult> operation_result;
 
   Credentials credentials;
-  // Of all writes to `buffer`, and the file's generation at the first that had any, which preceded their
-  // loss.
-  absl::btree_set<SessionFence> lock_fences;
-  Generation fenced_generation = 0;
-  std::optional<ChunkIndex> chunk_index;  // Absent for appends.
-  uint64_t base_offset = 0;               // The file offset of the buffer's offset 0. A guess, for appends.
+  absl::btree_set<SessionFence> lock_fences;  // Of all writes to `buffer`.
+  std::optional<ChunkIndex> chunk_index;      // Absent for appends.
+  uint64_t base_offset = 0;  // The file offset of the buffer's offset 0. A guess, for appends.
   ExtentBuffer buffer;
   absl::InlinedVector<uint64_t, 1> caller_ids;  // Of the callers that wrote to `buffer`.
+  uint64_t write_back_caller_id = 0;            // Of the last write with WriteSource::kMapping.
   std::optional<uint64_t> checked_byte_count;   // Its size at the last write-back check.
-  // Each write's caller id and range of `buffer`. Empty while there is only one caller.
-  std::vector<std::pair<uint64_t, ByteRange>> caller_ranges;
   std::optional<WriteBudget::Account> account;
   // These three are values of `last_write_time_`.
   WallTime first_write_time;

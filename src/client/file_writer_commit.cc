@@ -87,7 +87,6 @@ Task<> FileWriter::run_first_operation() {
   if (reply) {
     change.operation_result->set_value(reply->attributes);
     record_reply(std::move(*reply));
-    record_generation();
   } else {
     change.operation_result->set_value(reply.error());
   }
@@ -171,11 +170,10 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
     for (size_t index = 0; index < change_count; ++index)
       record_unsynced_ranges(*queue_[index], reply->attributes.data_generation);
     if (reply->is_intact) intact_time_ = send_time;
-    const bool has_discarded_bytes = !unreported_writes_.empty() || !discarded_store_ranges_.empty();
+    const bool has_discarded_bytes = !unreported_.ranges.empty() || !discarded_store_ranges_.empty();
     for (size_t index = 0; index < change_count && has_discarded_bytes; ++index)
-      supersede_unreported_writes(queue_[index]->get_file_ranges(), reply->attributes.data_generation);
+      supersede_discarded_ranges(queue_[index]->get_file_ranges());
     record_reply(std::move(*reply));
-    record_generation(std::vector(lock_fences.begin(), lock_fences.end()));
     queue_.erase(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(change_count));
   } else {
     status = co_await prepare_retry(change_count, reply.error());

@@ -12,49 +12,11 @@ namespace {
 constexpr Duration kGenerationQueryTimeout = 2s;
 constexpr Duration kResendDelay = 1s;
 
-// Removes from `write` each part that the shard has recorded.
-Task<Result<ChangeContentsReply>> send_in_parts(ShardCaller& caller, const Credentials& credentials,
-                                                InodeId inode_id, UnsavedWrite& write) {
-  for (bool is_fenced = true;;) {
-    const auto* end = write.ranges.cbegin() + std::min(write.ranges.size(), UnsavedWrite::kMaxRangeCount);
-    const bool is_last = end == write.ranges.end();
-    MarkUnsavedRequest request{
-        .header = {credentials},
-        .inode_id = inode_id,
-        .write = {
-            write.base_generation, {write.ranges.cbegin(), end}, is_last ? write.appended_byte_count : 0}};
-    Result<ChangeContentsReply> reply =
-        co_await caller.send_mutation(get_shard_id(inode_id), request, is_fenced);
-    if (reply.has_error_code(ErrorCode::kIo) && request.header.required_incarnation != 0) {
-      // The lock is lost, so the mark must spare what its later owners have saved.
-      RIDGE_RECORD_BRANCH("failed save marked after the loss of a lock");
-      is_fenced = false;
-      if (!RIDGE_IS_BUG_PLANTED("mark-ignores-next-lock-owner")) {
-        write.base_generation =
-            std::min(write.base_generation, caller.get_lock_fences().get_locked_generation(inode_id));
-      }
-      continue;
-    }
-    if (!reply || is_last) co_return reply;
-    write.ranges.erase(write.ranges.begin(), end);
-  }
-}
-
 std::atomic<bool> has_any_writer_failed = false;
 
 }  // namespace
 
 bool FileWriter::has_any_failed() { return has_any_writer_failed; }
-
-void FileWriter::Change::record_caller(uint64_t caller_id, ByteRange range) {
-  if (std::ranges::count(caller_ids, caller_id) == 0) caller_ids.push_back(caller_id);
-  if (caller_ids.size() == 1) return;
-  if (caller_ranges.empty()) {
-    for (const ByteRange earlier_range : buffer.get_ranges())
-      caller_ranges.emplace_back(caller_ids.front(), earlier_range);
-  }
-  caller_ranges.emplace_back(caller_id, range);
-}
 
 RangeList FileWriter::Change::get_file_ranges() const {
   RangeList ranges = buffer.get_ranges();
@@ -73,36 +35,31 @@ FileWriter::Caller FileWriter::add_caller(Credentials credentials, bool is_read_
 void FileWriter::remove_caller(const Caller& caller) {
   unsynced_ranges_.erase(caller.id);
   caller_ids_.erase(caller.id);
-  mapping_caller_ids_.erase(caller.id);
   read_write_caller_ids_.erase(caller.id);
+  if (read_write_caller_ids_.empty()) unsynced_ranges_.erase(kMappingCallerId);
   accept_discarded_stores(caller);
-  mark_unsaved_bytes(caller.id);
-}
-
-void FileWriter::record_mapping(const Caller& caller) {
-  if (caller_ids_.contains(caller.id)) mapping_caller_ids_.insert(caller.id);
+  flag_removed_callers();
 }
 
 bool FileWriter::has_unreported_failure(const Caller& caller) const {
-  return unreported_writes_.contains(caller.id) || mapping_reporter_ids_.contains(caller.id);
+  return unreported_.writer_ids.contains(caller.id) || unreported_.store_reporter_ids.contains(caller.id);
 }
 
 Status FileWriter::report_failure(const Caller& caller) {
   if (caller.initial_failure_count == failure_count_) return {};
-  unreported_writes_.erase(caller.id);
-  if (mapping_reporter_ids_.contains(caller.id)) {
-    unreported_writes_.erase(kMappingCallerId);
-    mapping_reporter_ids_.clear();
+  unreported_.writer_ids.erase(caller.id);
+  if (unreported_.store_reporter_ids.contains(caller.id)) {
+    unreported_.store_reporter_ids.clear();
+    unreported_.store_flag = FailedSave::kNone;
   }
+  if (!unreported_.is_pending()) unreported_ = {};
   return last_failure_;
 }
 
-Status FileWriter::check_unsaved_range(ByteRange range) const {
-  if (unreported_writes_.empty()) return {};
-  RangeList ranges;
-  for (const auto& [caller_id, unreported] : unreported_writes_)
-    ranges = unite_ranges(ranges, intersect_ranges(unreported.write.ranges, {range}));
-  return check_ranges_are_replaced(std::move(ranges), range);
+Status FileWriter::check_unsaved_range(const Caller& caller, ByteRange range) const {
+  const bool is_flagged = unreported_.queued_flag >= std::max(FailedSave::kWrites, unreported_.store_flag);
+  if (unreported_.ranges.empty() || (is_flagged && !has_unreported_failure(caller))) return {};
+  return check_ranges_are_replaced(intersect_ranges(unreported_.ranges, {range}), range);
 }
 
 Status FileWriter::check_discarded_stores(ByteRange range) const {
@@ -124,96 +81,68 @@ Status FileWriter::check_ranges_are_replaced(RangeList ranges, ByteRange range) 
   return Error{ErrorCode::kIo, last_failure_.message};
 }
 
-void FileWriter::record_unreported_writes() {
-  absl::btree_map<uint64_t, UnreportedWrite> writes;
-  Generation base_generation = attributes_.data_generation;
-  const bool may_have_lost_other_lock = last_failure_.code == ErrorCode::kIo &&
-                                        context_.caller.get_lock_fences().get_incarnation(inode_id_) == 0;
-  const auto add_change = [&](const Change& change) {
-    // The mark must spare what the later owners of a lock on another file have saved in this one.
-    if (may_have_lost_other_lock && !change.lock_fences.empty())
-      base_generation = std::min(base_generation, change.fenced_generation);
-    const auto add_range = [&](uint64_t caller_id, ByteRange range) {
-      UnsavedWrite& write = writes[caller_id].write;
-      if (change.chunk_index)
-        write.ranges.push_back({change.base_offset + range.begin, change.base_offset + range.end});
-      else
-        write.appended_byte_count += range.size();
-    };
-    for (const uint64_t caller_id : change.caller_ids) writes[caller_id].credentials = change.credentials;
-    for (const auto& [caller_id, range] : change.caller_ranges) add_range(caller_id, range);
-    if (change.caller_ids.size() != 1) return;
-    for (const ByteRange range : change.buffer.get_ranges()) add_range(change.caller_ids.front(), range);
-  };
-  for (const auto& change : queue_) add_change(*change);
-  for (const auto& [index, change] : open_chunks_) add_change(*change);
-  if (open_append_) add_change(*open_append_);
-
-  if (writes.contains(kMappingCallerId))
-    mapping_reporter_ids_.insert(mapping_caller_ids_.begin(), mapping_caller_ids_.end());
-  for (auto& [caller_id, unreported] : writes) {
-    UnsavedWrite& write = unreported.write;
-    write.base_generation = base_generation;
-    unreported.credentials.lock_fences.clear();
-    // A mapping's pages are accepted after a failure, so one caller can have many failures.
-    const auto [begin, end] = unreported_writes_.equal_range(caller_id);
-    if (begin != end && std::prev(end)->second.write.base_generation == write.base_generation) {
-      const UnsavedWrite& earlier_write = std::prev(end)->second.write;
-      write.ranges.insert(write.ranges.end(), earlier_write.ranges.begin(), earlier_write.ranges.end());
-      write.appended_byte_count += earlier_write.appended_byte_count;
-      unreported_writes_.erase(std::prev(end));
-    }
-    std::ranges::sort(write.ranges, {}, &ByteRange::begin);
-    for (const ByteRange range : std::exchange(write.ranges, {})) append_range(write.ranges, range);
-    if (caller_id == kMappingCallerId && !read_write_caller_ids_.empty()) {
-      discarded_store_ranges_ = unite_ranges(discarded_store_ranges_, write.ranges);
-      uninformed_caller_ids_ = read_write_caller_ids_;
-    }
-    unreported_writes_.emplace(caller_id, std::move(unreported));
-  }
-}
-
-void FileWriter::supersede_unreported_writes(const RangeList& ranges, Generation generation) {
+void FileWriter::supersede_discarded_ranges(const RangeList& ranges) {
   discarded_store_ranges_ = subtract_ranges(discarded_store_ranges_, ranges);
-  for (auto& [caller_id, unreported] : unreported_writes_) {
-    UnsavedWrite& write = unreported.write;
-    write.ranges = subtract_ranges(write.ranges, ranges);
-    // No other client's save came between, so the mark needs no history of this change.
-    if (generation == write.base_generation + 1) write.base_generation = generation;
-  }
+  unreported_.ranges = subtract_ranges(unreported_.ranges, ranges);
 }
 
 Task<Result<ChangeContentsReply>> FileWriter::run_truncation(Operation operation) {
   Result<ChangeContentsReply> reply = co_await operation();
   RIDGE_CO_TRY(reply);
-  // The discarded appends preceded the truncation, which fixes their offsets.
-  for (auto& [caller_id, unreported] : unreported_writes_) {
-    UnsavedWrite& write = unreported.write;
-    if (const uint64_t byte_count = std::exchange(write.appended_byte_count, 0); byte_count > 0)
-      write.ranges = unite_ranges(write.ranges, {{attributes_.size, attributes_.size + byte_count}});
-  }
-  supersede_unreported_writes({{reply->attributes.size, UINT64_MAX}}, reply->attributes.data_generation);
+  const bool is_replacement = reply->attributes.size <= kMaxReplacingTruncationSize;
+  supersede_discarded_ranges({{is_replacement ? 0 : reply->attributes.size, UINT64_MAX}});
+  if (is_replacement) unreported_ = {};
   co_return reply;
 }
 
 Task<Result<ChangeContentsReply>> FileWriter::run_hole_punch(Operation operation, ByteRange range) {
   Result<ChangeContentsReply> reply = co_await operation();
-  if (reply) supersede_unreported_writes({range}, reply->attributes.data_generation);
+  if (reply) supersede_discarded_ranges({range});
   co_return reply;
+}
+
+void FileWriter::record_discarded_change(const Change& change) {
+  const RangeList ranges = change.chunk_index ? change.get_file_ranges() : RangeList();
+  unreported_.ranges = unite_ranges(unreported_.ranges, ranges);
+  for (const uint64_t caller_id : change.caller_ids) {
+    unreported_.credentials = change.credentials;
+    if (caller_id != kMappingCallerId) {
+      unreported_.writer_ids.insert(caller_id);
+      continue;
+    }
+    // The refused stores of an earlier lock owner must not block the reads of what a later one has saved.
+    const bool has_later_owner =
+        last_failure_.code == ErrorCode::kIo &&
+        attributes_.data_generation > std::max(initial_generation_, written_generation_) &&
+        !RIDGE_IS_BUG_PLANTED("flag-ignores-next-lock-owner");
+    unreported_.store_flag =
+        std::max(unreported_.store_flag, has_later_owner ? FailedSave::kWrites : FailedSave::kMappedStores);
+    unreported_.store_reporter_ids = uninformed_caller_ids_ = read_write_caller_ids_;
+    // If it is already removed, the flag must not wait for the end of an idle caller.
+    unreported_.store_reporter_ids.insert(change.write_back_caller_id);
+    if (!read_write_caller_ids_.empty())
+      discarded_store_ranges_ = unite_ranges(discarded_store_ranges_, ranges);
+  }
 }
 
 // Later bytes are discarded too, so that an append never lands after a gap.
 Task<> FileWriter::discard_buffers(Error error) {
   const Credentials credentials = queue_.front()->credentials;
-  if (context_.mapping_search) co_await context_.mapping_search(inode_id_);
   const auto current =
       co_await with_timeout(kGenerationQueryTimeout, context_.names.get_inode(credentials, inode_id_));
-  if (current && *current) attributes_ = (*current)->attributes;
+  unreported_.generation.reset();
+  if (current && *current) {
+    attributes_ = (*current)->attributes;
+    unreported_.generation = attributes_.data_generation;
+  }
 
   ++failure_count_;
   has_any_writer_failed = true;
   last_failure_ = add_context(std::move(error), "buffered writes were not saved");
-  record_unreported_writes();
+  unreported_.queued_flag = FailedSave::kNone;
+  for (const auto& change : queue_) record_discarded_change(*change);
+  for (const auto& [index, change] : open_chunks_) record_discarded_change(*change);
+  if (open_append_) record_discarded_change(*open_append_);
 
   const uint64_t failed_sequence = queue_.front()->sequence;
   open_chunks_.clear();
@@ -222,15 +151,10 @@ Task<> FileWriter::discard_buffers(Error error) {
   const bool was_closing = std::ranges::any_of(queue_, &Change::is_closing);
   std::erase_if(queue_, [](const auto& change) { return !change->operation; });
   const auto operation_count = static_cast<ptrdiff_t>(queue_.size());
-  absl::btree_set<uint64_t> removed_caller_ids;
-  for (const auto& [caller_id, unreported] : unreported_writes_) {
-    if (caller_id == kMappingCallerId ? mapping_reporter_ids_.empty() : !caller_ids_.contains(caller_id))
-      removed_caller_ids.insert(caller_id);
-  }
-  for (const uint64_t caller_id : removed_caller_ids) mark_unsaved_bytes(caller_id);
-  // The marks take the position of the failed change, so that a flush waits for them.
-  for (auto mark = queue_.begin() + operation_count; mark != queue_.end(); ++mark)
-    (*mark)->sequence = failed_sequence;
+  flag_removed_callers();
+  // The flag takes the position of the failed change, so that a flush waits for it.
+  for (auto flag = queue_.begin() + operation_count; flag != queue_.end(); ++flag)
+    (*flag)->sequence = failed_sequence;
   std::ranges::rotate(queue_, queue_.begin() + operation_count);
   if (was_closing) context_.retry_tasks.spawn(resend_truncation_end(shared_from_this(), credentials));
 }
@@ -246,12 +170,10 @@ Task<Result<ChangeContentsReply>> FileWriter::send_truncation_end(Credentials cr
   co_return reply;
 }
 
-// The request joins the queue once the shard answers, so that it cannot overtake a mark or a later
-// truncation.
+// The request joins the queue once the shard answers, so that it cannot overtake a later truncation.
 Task<> FileWriter::resend_truncation_end([[maybe_unused]] std::shared_ptr<FileWriter> self,
                                          Credentials credentials) {
   for (Backoff backoff(1ms, kResendDelay);; co_await backoff.wait()) {
-    if (!unreported_writes_.empty()) continue;
     const auto reply = co_await context_.names.get_inode(credentials, inode_id_);
     if (reply || !is_shard_outage(reply.error().code)) break;
   }
@@ -259,52 +181,58 @@ Task<> FileWriter::resend_truncation_end([[maybe_unused]] std::shared_ptr<FileWr
     enqueue_operation(std::bind_front(&FileWriter::send_truncation_end, this, std::move(credentials)));
 }
 
-void FileWriter::mark_unsaved_bytes(uint64_t caller_id) {
-  const bool is_last_reporter = mapping_reporter_ids_.erase(caller_id) > 0 && mapping_reporter_ids_.empty();
-  mark_unreported_writes(caller_id);
-  if (is_last_reporter) mark_unreported_writes(kMappingCallerId);
+void FileWriter::flag_unreported_failure(const Caller& caller) {
+  if (has_unreported_failure(caller)) queue_flag(FailedSave::kWrites);
 }
 
-void FileWriter::mark_unreported_writes(uint64_t caller_id) {
-  while (auto entry = unreported_writes_.extract(caller_id)) {
-    auto& [credentials, write] = entry.mapped();
-    const bool has_bytes = !write.ranges.empty() || write.appended_byte_count > 0;
-    const Error error = add_context(last_failure_, fmt::format("inode {}", inode_id_));
-    spdlog::error("{}; no call has reported this{}", error.message,
-                  has_bytes ? ", so the bytes are marked as lost" : "");
-    if (!context_.unreported_failure) context_.unreported_failure = error;
-    if (!has_bytes) continue;
-    enqueue_operation(
-        std::bind_front(&FileWriter::send_unsaved_write, this, std::move(credentials), std::move(write)));
-  }
+void FileWriter::flag_unreported_failures() {
+  if (unreported_.is_pending()) queue_flag(std::max(FailedSave::kWrites, unreported_.store_flag));
+  unreported_ = {};
 }
 
-void FileWriter::mark_unsaved_bytes() {
-  mapping_reporter_ids_.clear();
-  while (!unreported_writes_.empty()) mark_unreported_writes(unreported_writes_.begin()->first);
+void FileWriter::flag_removed_callers() {
+  if (!unreported_.is_pending()) return;
+  const auto is_removed = [this](uint64_t caller_id) { return !caller_ids_.contains(caller_id); };
+  const size_t removed_count = absl::erase_if(unreported_.writer_ids, is_removed) +
+                               absl::erase_if(unreported_.store_reporter_ids, is_removed);
+  if (unreported_.store_reporter_ids.empty())
+    queue_flag(std::exchange(unreported_.store_flag, FailedSave::kNone));
+  if (removed_count > 0) queue_flag(FailedSave::kWrites);
+  if (!unreported_.is_pending()) unreported_ = {};
 }
 
-Task<Result<ChangeContentsReply>> FileWriter::send_unsaved_write(Credentials credentials,
-                                                                 UnsavedWrite write) {
-  if (RIDGE_IS_BUG_PLANTED("failed-save-not-marked")) co_return last_failure_;
-  RIDGE_RECORD_BRANCH("failed save marked as lost");
-  Result<ChangeContentsReply> reply = co_await send_in_parts(context_.caller, credentials, inode_id_, write);
-  if (reply || reply.has_error_code(ErrorCode::kStaleHandle)) co_return reply;
-  spdlog::error("cannot mark the unsaved bytes of inode {} as lost: {}", inode_id_, reply.error().message);
-  if (is_shard_outage(reply.error().code)) {
-    context_.retry_tasks.spawn(
-        resend_unsaved_write(shared_from_this(), std::move(credentials), std::move(write)));
-  }
-  co_return reply;
+void FileWriter::queue_flag(FailedSave failed_save) {
+  if (failed_save <= unreported_.queued_flag) return;
+  unreported_.queued_flag = failed_save;
+  const Error error = add_context(last_failure_, fmt::format("inode {}", inode_id_));
+  spdlog::error("{}; no write, sync or unlock has reported this, so the file is flagged", error.message);
+  if (!context_.unreported_failure) context_.unreported_failure = error;
+  FlagFailedSaveRequest request{make_header(unreported_.credentials), inode_id_, failed_save,
+                                unreported_.generation};
+  // It changes no contents, so a lost lock does not forbid it.
+  request.header.credentials.lock_fences.clear();
+  enqueue_operation(std::bind_front(&FileWriter::send_flag, this, std::move(request)));
 }
 
-// It runs outside the queue, which it would block for the whole outage. The base generation protects later
-// saves.
-Task<> FileWriter::resend_unsaved_write([[maybe_unused]] std::shared_ptr<FileWriter> self,
-                                        Credentials credentials, UnsavedWrite write) {
+Task<Result<ChangeContentsReply>> FileWriter::send_flag(FlagFailedSaveRequest request) {
+  if (RIDGE_IS_BUG_PLANTED("failed-save-not-flagged")) co_return last_failure_;
+  RIDGE_RECORD_BRANCH("failed save flagged");
+  const Result<EmptyReply> reply =
+      co_await context_.caller.send_mutation(get_shard_id(inode_id_), request, /*is_fenced=*/false);
+  if (reply || reply.has_error_code(ErrorCode::kStaleHandle)) co_return ChangeContentsReply{attributes_};
+  spdlog::error("cannot flag the failed save of inode {}: {}", inode_id_, reply.error().message);
+  if (is_shard_outage(reply.error().code))
+    context_.retry_tasks.spawn(resend_flag(shared_from_this(), std::move(request)));
+  co_return reply.error();
+}
+
+// It runs outside the queue, which it would block for the whole outage.
+Task<> FileWriter::resend_flag([[maybe_unused]] std::shared_ptr<FileWriter> self,
+                               FlagFailedSaveRequest request) {
   while (true) {
     co_await sleep_for(kResendDelay);
-    const auto reply = co_await send_in_parts(context_.caller, credentials, inode_id_, write);
+    const Result<EmptyReply> reply =
+        co_await context_.caller.send_mutation(get_shard_id(inode_id_), request, /*is_fenced=*/false);
     if (reply || !is_shard_outage(reply.error().code)) co_return;
   }
 }

@@ -11,11 +11,8 @@ void FileWriter::record_unsynced_ranges(const Change& change, Generation generat
   const RangeList file_ranges = change.get_file_ranges();
   unchecked_ranges_.add_ranges(file_ranges, generation, change.store_time);
   last_unsynced_generation_ = generation;
-  absl::btree_set<uint64_t> writer_ids(change.caller_ids.begin(), change.caller_ids.end());
-  if (writer_ids.contains(kMappingCallerId))
-    writer_ids.insert(mapping_caller_ids_.begin(), mapping_caller_ids_.end());
-  for (const uint64_t caller_id : writer_ids) {
-    if (caller_ids_.contains(caller_id))
+  for (const uint64_t caller_id : change.caller_ids) {
+    if (caller_id == kMappingCallerId ? !read_write_caller_ids_.empty() : caller_ids_.contains(caller_id))
       unsynced_ranges_[caller_id].add_ranges(file_ranges, generation, change.store_time);
   }
 }
@@ -30,20 +27,29 @@ Task<Status> FileWriter::synchronize_mirrors(Credentials credentials) {
   co_return {};
 }
 
+absl::InlinedVector<uint64_t, 2> FileWriter::list_synced_writers(const Caller& caller) const {
+  if (read_write_caller_ids_.contains(caller.id)) return {caller.id, kMappingCallerId};
+  if (caller_ids_.contains(caller.id)) return {caller.id};
+  return {};
+}
+
 std::optional<SaveCheck> FileWriter::plan_save_check(const Caller& caller, SyncCall call) const {
   const bool is_immediate = layout_->sync_mode == SyncMode::kImmediate;
   if (!is_immediate && intact_time_ >= call.start_time) return std::nullopt;
-  const auto entry = unsynced_ranges_.find(caller.id);
-  const UnsyncedRanges no_ranges;
-  const UnsyncedRanges& own_ranges = entry == unsynced_ranges_.end() ? no_ranges : entry->second;
+  SaveCheck check{unchecked_ranges_.get_ranges()};
+  TimePoint store_time = unchecked_ranges_.get_first_store_time();
+  for (const uint64_t writer_id : list_synced_writers(caller)) {
+    const auto entry = unsynced_ranges_.find(writer_id);
+    if (entry == unsynced_ranges_.end()) continue;
+    const UnsyncedRanges& ranges = entry->second;
+    check.intact_ranges = unite_ranges(check.intact_ranges, ranges.get_ranges());
+    if (call.kind != SyncKind::kUnlock) store_time = std::min(store_time, ranges.get_first_store_time());
+  }
   // With delayed sync, only the caller's own bytes can fail the call.
-  if (!is_immediate && own_ranges.empty()) return std::nullopt;
-  const UnsyncedRanges& rechecked_ranges = call.kind == SyncKind::kUnlock ? no_ranges : own_ranges;
-  const TimePoint store_time =
-      std::min(unchecked_ranges_.get_first_store_time(), rechecked_ranges.get_first_store_time());
+  if (!is_immediate && check.intact_ranges.empty()) return std::nullopt;
   if (store_time == TimePoint::max() || is_store_recent(store_time, call.start_time)) return std::nullopt;
-  return SaveCheck{unite_ranges(unchecked_ranges_.get_ranges(), rechecked_ranges.get_ranges()),
-                   own_ranges.get_ranges()};
+  if (call.kind != SyncKind::kUnlock) check.ranges = unite_ranges(check.ranges, check.intact_ranges);
+  return check;
 }
 
 Task<Status> FileWriter::confirm_commits(const Caller& caller, SyncCall call) {
@@ -52,10 +58,11 @@ Task<Status> FileWriter::confirm_commits(const Caller& caller, SyncCall call) {
   if (std::optional<SaveCheck> check = plan_save_check(caller, call))
     RIDGE_CO_TRY(co_await check_saved_ranges(context_, caller.credentials, inode_id_, std::move(*check)));
   unchecked_ranges_.record_sync(generation);
-  const auto entry = unsynced_ranges_.find(caller.id);
-  if (entry != unsynced_ranges_.end() &&
-      (call.kind == SyncKind::kSync || RIDGE_IS_BUG_PLANTED("close-forgets-unsynced-bytes")))
-    entry->second.record_sync(generation);
+  if (call.kind != SyncKind::kSync && !RIDGE_IS_BUG_PLANTED("close-forgets-unsynced-bytes")) co_return {};
+  for (const uint64_t writer_id : list_synced_writers(caller)) {
+    if (const auto entry = unsynced_ranges_.find(writer_id); entry != unsynced_ranges_.end())
+      entry->second.record_sync(generation);
+  }
   co_return {};
 }
 

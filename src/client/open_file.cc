@@ -40,6 +40,7 @@ OpenFile::Handle::Handle(ClientContext& client_context, const Credentials& crede
       access(access_mask),
       writer(FileWriter::attach_file(context, reply.attributes, *reply.layout)),
       caller(writer->add_caller(credentials, (access & kReadAccess) != 0 && (access & kWriteAccess) != 0)),
+      quota_probe_size(reply.is_at_quota ? reply.attributes.size + kMinQuotaRoomBytes : 0),
       reader(context, credentials, std::move(reply)) {
   // The writer holds its own reference.
   context.names.release_file(writer->get_committed_attributes().inode_id);
@@ -119,7 +120,7 @@ Task<Result<ByteChain>> OpenFile::read(uint64_t offset, uint64_t size) {
   const ByteRange range{offset, std::min(offset + size, kMaxFileSize)};
 
   if (const std::optional<FileWriter::Overlay> overlay = handle.writer->find_overlay(range)) {
-    RIDGE_CO_TRY(handle.writer->check_unsaved_range(range));
+    RIDGE_CO_TRY(handle.writer->check_unsaved_range(handle.caller, range));
     if (is_fully_buffered(range, *overlay)) co_return overlay_extents(range, {}, overlay->extents);
     if (std::optional<ByteChain> data = handle.reader.find_cached_range(range))
       co_return overlay_extents(range, std::move(*data), overlay->extents);
@@ -137,7 +138,7 @@ Task<Result<ByteChain>> OpenFile::read(uint64_t offset, uint64_t size) {
     } else {
       co_await handle.writer->flush();
     }
-    RIDGE_CO_TRY(handle.writer->check_unsaved_range(range));
+    RIDGE_CO_TRY(handle.writer->check_unsaved_range(handle.caller, range));
     Result<FileContents> contents = co_await handle.reader.read(range);
     if (!contents) co_return co_await handle.describe_error(contents.error());
     if (overlay.append_offset && overlay.append_offset != contents->attributes.size) {
@@ -193,10 +194,6 @@ std::shared_ptr<const void> OpenFile::add_lock_fences(const std::vector<SessionF
     if (std::ranges::count(handle_fences, fence) == 0) handle_fences.push_back(fence);
   }
   return scope;
-}
-
-void OpenFile::record_page_read(std::span<const SessionFence> checked_fences) {
-  handle_->writer->record_generation(checked_fences);
 }
 
 Task<Status> OpenFile::check_own_lock() {
@@ -281,23 +278,22 @@ Task<Status> OpenFile::check_space(ByteRange range) {
                                                                 range.size() - allocated_bytes);
 }
 
-Task<bool> OpenFile::flush() {
-  co_await handle_->writer->flush();
-  co_return handle_->writer->has_unreported_failure(handle_->caller);
+bool OpenFile::is_save_likely_to_fail(uint64_t byte_count) const {
+  const uint64_t saved_size = handle_->writer->get_committed_attributes().size;
+  if (saved_size < handle_->quota_probe_size && get_cached_attributes().size > saved_size) return true;
+  return std::ranges::none_of(handle_->context.connection->get_map()->targets, [&](const TargetInfo& target) {
+    return is_target_usable(target) && target.available_bytes >= byte_count;
+  });
 }
 
-Task<> OpenFile::mark_unsaved_bytes() {
-  handle_->writer->mark_unsaved_bytes(handle_->caller.id);
-  co_await handle_->writer->flush();
-}
+Task<> OpenFile::flush() { return handle_->writer->flush(); }
 
-bool OpenFile::may_have_unrecorded_mapping() const {
-  return is_writable() && (handle_->access & kReadAccess) != 0 &&
-         !handle_->writer->has_mapping(handle_->caller);
-}
-
-void OpenFile::record_mapping() {
-  if (may_have_unrecorded_mapping()) handle_->writer->record_mapping(handle_->caller);
+Task<> OpenFile::flush_or_flag() {
+  FileWriter& writer = *handle_->writer;
+  co_await writer.flush();
+  if (!writer.has_unreported_failure(handle_->caller)) co_return;
+  writer.flag_unreported_failure(handle_->caller);
+  co_await writer.flush();
 }
 
 Status OpenFile::check_discarded_stores(ByteRange range) const {

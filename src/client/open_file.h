@@ -40,8 +40,8 @@ struct SyncCall {
 // Writes are buffered, and become durable and visible to other clients no later than sync() or close(). All
 // handles of one inode in one Client share that buffer and read their own writes. If buffered bytes cannot be
 // committed, all of them are discarded, and every later write, sync and close of the handles that were open
-// at that time returns the error. If a handle ends without having returned it, its bytes are marked as
-// lost: every client's reads of them fail, and `ridge lost list` names the file.
+// at that time returns the error. If a handle ends without having returned it, the file keeps its
+// saved bytes and is flagged: `ridge lost list` names it.
 //
 // Calls may run concurrently, and are safe to cancel: a cancelled change may still take effect, in order.
 // The handle must outlive its calls, and must not outlive its Client.
@@ -76,8 +76,6 @@ class OpenFile {
   // Adds to the Credentials::lock_fences of later changes. Calls whose results overlap in time accumulate, so
   // that a concurrent change by another process removes no fence.
   std::shared_ptr<const void> add_lock_fences(const std::vector<SessionFence>& fences);
-  // See FileWriter::record_generation().
-  void record_page_read(std::span<const SessionFence> checked_fences);
   // Returns kIo if this client has lost a lock on the file.
   Task<Status> check_own_lock();
   // Saves the other files that were written with the fence of this file's locks. It reports no failure.
@@ -101,30 +99,27 @@ class OpenFile {
   // Returns kNoSpace if the unallocated bytes of `range`, with their mirrors and parity, do not fit the
   // cluster now. It reserves nothing.
   Task<Status> check_space(ByteRange range);
+  // Call it after a write of `byte_count` bytes. True if the buffered writes extend a file that was at its
+  // quota at the open, or if no target had room for the write in the last cluster map. It sends nothing.
+  bool is_save_likely_to_fail(uint64_t byte_count) const;
 
   // fsync(2), for the writes of all handles of the inode. With SyncMode::kImmediate it also waits for the
   // mirrors and parity. It sends nothing if nothing was written.
   Task<Status> sync(SyncCall call = {});
-  // The same for a result that may not reach the application: a failed save still needs a report or a mark.
+  // The same for a result that may not reach the application: a failed save still needs a report or a flag.
   Task<Status> sync_without_report(SyncCall call = {SyncKind::kUnlock});
   // Returns the last failed save since the open, which then counts as reported.
   Status report_failure();
-  // Waits until the buffered writes are committed or discarded. Returns true if bytes of this handle were
-  // discarded, and none of its calls has returned the error yet.
-  Task<bool> flush();
-  // Marks those bytes as lost, for a caller that cannot pass the error on.
-  Task<> mark_unsaved_bytes();
-  // Declares that the handle may have a writable shared mapping, so that it can report a failed save of bytes
-  // with WriteSource::kMapping, whichever handle wrote them. It has no effect without O_RDWR.
-  void record_mapping();
-  // False if record_mapping() would change nothing.
-  bool may_have_unrecorded_mapping() const;
+  // Waits until the buffered writes are committed or discarded.
+  Task<> flush();
+  // The same, and flags the file if bytes of this handle were discarded and no call has returned the error.
+  Task<> flush_or_flag();
   // Fails if `range` has discarded bytes of WriteSource::kMapping, until each handle with O_RDWR is closed or
   // has called accept_discarded_stores(). Programs ignore the errors of an unlock and of close(2), and would
   // then continue on earlier contents of their shared memory.
   Status check_discarded_stores(ByteRange range) const;
   void accept_discarded_stores();
-  // Declares that no later result reaches the application, so that each failed save is marked as lost.
+  // Declares that no later result reaches the application, so that each failed save flags the file.
   void stop_reporting();
   // Syncs a writable handle, and ends its O_TRUNC. Afterwards only get_inode_id() and get_cached_attributes()
   // are useful: other calls fail.

@@ -39,7 +39,6 @@ Task<Result<ByteChain>> read_fenced_pages(Request& request, OpenFile& file, Byte
     Result<ByteChain> data = co_await context.page_cache.read_pages(file, range, request.get_thread_id());
     if (!data) co_return data;
     if (!fences.empty() && get_time() >= deadline) continue;
-    file.record_page_read(fences);
     co_return data;
   }
 }
@@ -52,7 +51,6 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
     handle->faulting_thread_id = request.get_thread_id();
     request.mark_as_page_fault();
     if (co_await find_spliced_file_size(request.get_thread_id())) request.mark_as_repeatable();
-    co_await record_page_read(request, *handle);
   } else {
     request.mark_as_direct_read();
     RIDGE_CO_TRY(co_await get_range_leases(request).wait_for_other_writes(handle->leased_inode_id,
@@ -114,32 +112,8 @@ Task<Status> report_save(Request& request, const FileHandle& handle, Task<Status
 
 void record_writer(const Request& request, uint64_t owner_id, uint64_t handle_id,
                    const std::shared_ptr<FileHandle>& handle) {
-  HandleWriter& writer = handle->writers[owner_id];
-  const pid_t thread_id = request.get_thread_id();
-  if (owner_id != kUnknownOwnerId && writer.thread_id != thread_id) {
-    if (const pid_t process_id = read_process_id(thread_id); process_id != 0) {
-      handle->has_replaced_writer |= writer.process_id != 0 && writer.process_id != process_id;
-      writer = {thread_id, process_id};
-    }
-  }
+  handle->writer_ids.insert(owner_id);
   request.get_context().unflushed_handles[owner_id].try_emplace(handle_id, handle);
-}
-
-void record_copy(const Request& request, uint64_t destination_id) {
-  if (const pid_t process_id = read_process_id(request.get_thread_id()); process_id != 0)
-    request.get_context().copy_destinations.emplace(process_id, destination_id);
-  else
-    record_writer(request, kUnknownOwnerId, destination_id, get_handle(request, destination_id));
-}
-
-// Counts the copies of the request's process as writes of its descriptor table, `owner_id`.
-void assign_copies_to_owner(const Request& request, uint64_t owner_id) {
-  auto& destinations = request.get_context().copy_destinations;
-  if (destinations.empty()) return;
-  const pid_t process_id = read_process_id(request.get_thread_id());
-  for (auto entry = destinations.lower_bound({process_id, 0});
-       entry != destinations.end() && entry->first == process_id; entry = destinations.erase(entry))
-    record_writer(request, owner_id, entry->second, get_handle(request, entry->second));
 }
 
 // A drop of the pages waits for this request, so it must not wait for one.
@@ -196,7 +170,9 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, WriteK
   RIDGE_CO_TRY(
       co_await context.page_cache.run_extensible_write(inode_id, changed_range, old_size, std::move(change)));
   // The kernel sends no fsync on a file with direct I/O. It sets O_DSYNC, also for RWF_DSYNC and `-o sync`.
-  if ((flags & O_DSYNC) != 0) RIDGE_CO_TRY(co_await request.run_until_abandoned(handle.file.sync()));
+  // A program that ignores the result of close(2) gets EDQUOT and ENOSPC only from here.
+  if ((flags & O_DSYNC) != 0 || handle.file.is_save_likely_to_fail(range.size()))
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(handle.file.sync()));
   // A refresh may have finished between the kernel's choice of `offset` and the append.
   const bool is_offset_old = is_append && handle.file.get_cached_attributes().size != range.end;
   co_await prepare_write_reply(request, handle, range.end);
@@ -338,7 +314,8 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
                          uint64_t destination_id, uint64_t destination_offset, size_t size) {
   const auto source_handle = get_handle(request, source_id);
   const auto destination_handle = get_handle(request, destination_id);
-  record_copy(request, destination_id);
+  // A copy names no descriptor table.
+  record_writer(request, kUnknownOwnerId, destination_id, destination_handle);
   request.get_context().page_cache.get_forced_sizes().record_locked_request(
       destination_handle->leased_inode_id);
   const auto tracking =
@@ -375,7 +352,7 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
             destination_handle->leased_inode_id, destination_handle->file, destination_offset, data)));
     RIDGE_CO_TRY(co_await report_save(request, *destination_handle, std::move(change)));
   }
-  if (destination_handle->is_synchronous) {
+  if (destination_handle->is_synchronous || destination_handle->file.is_save_likely_to_fail(data.size())) {
     auto save = request.run_until_abandoned(destination_handle->file.sync());
     RIDGE_CO_TRY(co_await report_save(request, *destination_handle, std::move(save)));
   }
@@ -411,40 +388,11 @@ void forget_unflushed_handle(MountContext& context, uint64_t owner_id, uint64_t 
   if (entry->second.empty()) context.unflushed_handles.erase(entry);
 }
 
-bool is_writer(const Request& request, const FileHandle& handle, uint64_t owner_id) {
-  const auto entry = handle.writers.find(owner_id);
-  return entry != handle.writers.end() &&
-         entry->second.process_id == read_process_id(request.get_thread_id());
-}
-
-bool is_opener(const Request& request, const FileHandle& handle) {
-  return is_same_process(request.get_thread_id(), handle.opening_process_id != 0 ? handle.opening_process_id
-                                                                                 : handle.opening_thread_id);
-}
-
-// A failed save counts as reported only by a close(2) of the process that opened the file or of one that
-// wrote it. Otherwise it stays for the other descriptors of the handle, and the RELEASE marks it.
-Task<Status> save_on_close(Request& request, FileHandle& handle, uint64_t owner_id, SyncCall sync_call) {
-  if (co_await handle.file.flush() && (is_writer(request, handle, owner_id) || is_opener(request, handle))) {
-    ThreadPool& threads = request.get_context().notification_threads;
-    CloseCall call = co_await inspect_close_call(request.get_thread_id(), threads);
-    if (call == CloseCall::kBusError) {
-      // The signal reports nothing to another process that wrote through the handle.
-      const bool is_only_writer =
-          !handle.has_replaced_writer && std::ranges::all_of(handle.writers, [&](const auto& entry) {
-            return entry.first == kUnknownOwnerId ||
-                   (entry.first == owner_id && is_writer(request, handle, owner_id));
-          });
-      call = is_only_writer ? CloseCall::kExplicit : CloseCall::kImplicit;
-    }
-    if (call == CloseCall::kExplicit)
-      co_return co_await request.run_until_abandoned(handle.file.sync(sync_call));
-    // Nothing waits for the RELEASE, so a program that starts after this one could read before that mark.
-    if (call == CloseCall::kImplicit &&
-        !co_await may_have_writable_descriptor(request.get_thread_id(), handle.file.get_inode_id(), threads))
-      co_await handle.file.mark_unsaved_bytes();
-  }
-  co_return co_await handle.file.sync_without_report(sync_call);
+// The result may reach nobody, as at an exit, so it does not count as the report of a failed save. Nothing
+// waits for the RELEASE, so the flag is set here.
+Task<Status> save_on_close(OpenFile& file, SyncCall call) {
+  co_await file.flush_or_flag();
+  co_return co_await file.sync_without_report(call);
 }
 
 // Each close of a descriptor waits for this request, but only close(2) gets its result.
@@ -455,7 +403,6 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
   record_handle_use(request.get_context(), *handle, handle_id);
   request.get_context().page_cache.get_forced_sizes().record_thread_request(handle->leased_inode_id,
                                                                             request.get_thread_id());
-  assign_copies_to_owner(request, owner_id);
   handle->is_flushed = true;
   forget_closed_descriptor(request, handle->file.get_inode_id());
   forget_unflushed_handle(request.get_context(), owner_id, handle_id);
@@ -466,8 +413,7 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
   // The kernel has just written the dirty pages back, through a writable handle.
   if (handle->file.is_writable() ||
       request.get_context().page_cache.has_written_pages(handle->leased_inode_id))
-    sync_status =
-        co_await report_save(request, *handle, save_on_close(request, *handle, owner_id, sync_call));
+    sync_status = co_await report_save(request, *handle, save_on_close(handle->file, sync_call));
   request.mark_as_lock_change(/*is_lock_wait=*/false);
   const Status unlock_status = co_await release_posix_locks(request.get_context(), *handle, owner_id);
   if (request.get_context().locks.has_other_holder(handle->file.get_inode_id(), handle_id, owner_id))
@@ -481,11 +427,9 @@ Task<Status> handle_release(Request& request, uint64_t handle_id) {
   const auto handle = unregister_file(request.get_context(), handle_id);
   request.reply(fuse_reply_err, 0);
   handle->file.stop_reporting();
-  absl::erase_if(request.get_context().copy_destinations,
-                 [handle_id](const auto& entry) { return entry.second == handle_id; });
   co_await release_handle_locks(request.get_context(), *handle, handle_id);
   const Status status = co_await handle->file.close();
-  for (const auto& [owner_id, writer] : handle->writers)
+  for (const uint64_t owner_id : handle->writer_ids)
     forget_unflushed_handle(request.get_context(), owner_id, handle_id);
   co_return status;
 }

@@ -259,7 +259,7 @@ Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t 
   };
   if (context.locks.has_other_holder(inode_id, handle_id, kUnknownOwnerId))
     co_await save_unflushed_handles(context, kUnknownOwnerId);
-  // A failed save is marked.
+  // A failed save flags the file.
   std::ignore = co_await finish_guarded_changes(context, handle.file);
   const Status status = co_await context.locks.unlock_handle(inode_id, handle_id);
   if (!status) spdlog::warn("the unlock of inode {} failed: {}", inode_id, status.error().message);

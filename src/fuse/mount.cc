@@ -93,8 +93,6 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, PageWatchd
   co_await context.fence_finder.load_lost_locks(context.lock_records);
   if (options.uses_directory_aliases) context.directory_nodes.enable_aliases();
   context.defers_creates = options.client.defers_creates;
-  client.set_mapping_search(std::bind_front(search_mappings, std::ref(context)));
-  const absl::Cleanup clear_mapping_search = [&client] { client.set_mapping_search(nullptr); };
   Event stopped;
   std::optional<Status> status;
   TaskGroup tasks;

@@ -52,12 +52,6 @@ class HandleTable {
   uint64_t next_id_ = 1;
 };
 
-// An owner id derives from the address of a descriptor table, which the kernel reuses for later processes.
-struct HandleWriter {
-  pid_t thread_id = 0;
-  pid_t process_id = 0;  // Zero if it is unknown.
-};
-
 struct FileHandle {
   OpenFile file;
   // O_SYNC or O_DSYNC. A copy request, unlike a write, does not carry the flags.
@@ -67,11 +61,10 @@ struct FileHandle {
   pid_t opening_process_id = 0;  // Only for a writable handle.
   pid_t faulting_thread_id = 0;  // The last that read pages through this handle.
   // The descriptor tables that have written through this handle, by owner id.
-  absl::btree_map<uint64_t, HandleWriter> writers;
-  bool has_replaced_writer = false;  // Two processes have written with the same owner id.
-  InodeId leased_inode_id{};         // The id of `file` changes if a deferred create finds its name taken.
-  bool has_failed_write = false;     // True if a write has failed, and no truncation has followed.
-  Semaphore write_mutex{1};          // The kernel sends all requests of one asynchronous write at once.
+  absl::btree_set<uint64_t> writer_ids;
+  InodeId leased_inode_id{};      // The id of `file` changes if a deferred create finds its name taken.
+  bool has_failed_write = false;  // True if a write has failed, and no truncation has followed.
+  Semaphore write_mutex{1};       // The kernel sends all requests of one asynchronous write at once.
   // Set while the file is new and small, and has had no fsync or close.
   StepBatcher* save_batcher = nullptr;
   StepBatcher* next_batcher = nullptr;  // Of the thread's step after that save.
@@ -137,9 +130,6 @@ struct MountContext {
   // For each descriptor table, the handles that it has written and not closed since, by their ids. Those of
   // kUnknownOwnerId stay until their release has saved them.
   absl::flat_hash_map<uint64_t, absl::btree_map<uint64_t, std::weak_ptr<FileHandle>>> unflushed_handles;
-  // A copy names no descriptor table, but the next close of its process does. These are the destinations
-  // until then, as pairs of a process id and a handle id.
-  absl::btree_set<std::pair<pid_t, uint64_t>> copy_destinations;
   // One for each change that is still running although its caller was killed. It is set when the change ends.
   std::vector<std::shared_ptr<Event>> abandoned_changes;
   // The nodes of the abandoned requests that may still release a lock. `unlock_finished` reports changes.

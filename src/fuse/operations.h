@@ -30,11 +30,6 @@ Task<Result<std::optional<Attributes>>> truncate_opened_file(Request& request, I
 void record_handle_use(MountContext& context, const FileHandle& handle, uint64_t handle_id);
 std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id);
 
-// For Client::set_mapping_search(): finds the handles whose opening processes have the file mapped.
-Task<> search_mappings(MountContext& context, InodeId inode_id);
-// The same before the kernel gets pages through `handle`, which counts as mapped unless they are spliced.
-Task<> record_page_read(const Request& request, FileHandle& handle);
-
 // After its close of a locked file, a process must not be fenced for having that file open.
 void forget_closed_descriptor(const Request& request, InodeId inode_id);
 // The kernel writes pages back through any writable handle, so these are the fences of all that may be

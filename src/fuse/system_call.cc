@@ -32,11 +32,6 @@ constexpr int kIdlePollCount = 2;
 constexpr int kImmediatePollCount = 8;
 constexpr int kCpuTimePollCount = 16;
 constexpr int kMaxPollCount = 20'000;
-// The last is close of 32-bit x86 and Arm programs.
-constexpr std::array<int64_t, 3> kExplicitCloseCalls = {SYS_close, SYS_io_uring_enter, 6};
-constexpr Duration kBlockedPollInterval = 100ms;
-constexpr int kBlockedPollCount = 10;
-constexpr Duration kDescriptorSearchTimeout = 5s;
 // The last four are open, creat and openat of 32-bit x86 and Arm programs.
 constexpr std::array<int64_t, 7> kCallsWithUnknownFlags = {
     kNoSystemCall, SYS_openat2, SYS_io_uring_enter, 5, 8, 295, 322};
@@ -52,30 +47,6 @@ bool has_thread_state(pid_t thread_id, char state) {
   return read_status(thread_id).find(fmt::format("\nState:\t{}", state)) != std::string::npos;
 }
 
-// On some kernels, execve(2) closes descriptors under a lock that a read of /proc/TID/syscall waits for, in
-// state D. A read that is only late, for lack of a thread or a CPU, is in another state.
-Task<bool> is_holding_exec_lock(pid_t thread_id, ThreadPool& threads) {
-  const auto reader_id = std::make_shared<std::atomic<pid_t>>(0);
-  const auto read_byte = [thread_id, reader_id] {
-    *reader_id = ::gettid();
-    return std::ifstream(fmt::format("/proc/{}/syscall", thread_id)).get();
-  };
-  std::optional<int> result;
-  Event finished;
-  TaskGroup group;
-  group.spawn(store_result(threads.run(read_byte), result, &finished));
-  for (int blocked_count = 0; !result && blocked_count < kBlockedPollCount;) {
-    co_await finished.wait_until(get_time() + kBlockedPollInterval);
-    blocked_count = has_thread_state(*reader_id, 'D') ? blocked_count + 1 : 0;
-  }
-  co_return !result;
-}
-
-bool is_writable_descriptor(const std::filesystem::path& info_path, InodeId inode_id) {
-  const DescriptorInfo info = read_descriptor_info(info_path.string());
-  return info.inode_id == inode_id && (info.flags & O_ACCMODE) != O_RDONLY;
-}
-
 // Returns nullopt if the thread has ended. The format is that of the kernel's sched-stats.rst.
 std::optional<uint64_t> find_cpu_time(pid_t thread_id) {
   uint64_t cpu_time_ns = 0;
@@ -85,15 +56,6 @@ std::optional<uint64_t> find_cpu_time(pid_t thread_id) {
 
 std::optional<uint64_t> find_cpu_time_if_runnable(pid_t thread_id) {
   return has_thread_state(thread_id, 'R') ? find_cpu_time(thread_id) : std::nullopt;
-}
-
-// The last field of proc_pid_stat(5) is set before an exiting thread closes its descriptors.
-bool has_exit_signal(pid_t thread_id, int signal_number) {
-  std::ifstream file(fmt::format("/proc/{0}/task/{0}/stat", thread_id));
-  std::string last_field;
-  for (std::string field; file >> field;) last_field = field;
-  const auto status = static_cast<int>(std::strtol(last_field.c_str(), nullptr, 10));
-  return WIFSIGNALED(status) && WTERMSIG(status) == signal_number;
 }
 
 }  // namespace
@@ -236,10 +198,6 @@ pid_t read_process_id(pid_t thread_id) {
 }
 
 // The format is that of proc_pid_maps(5).
-bool has_writable_shared_mapping(pid_t thread_id, InodeId inode_id) {
-  return has_file_mapping(thread_id, inode_id, /*must_be_writable=*/true);
-}
-
 bool has_file_mapping(pid_t thread_id, InodeId inode_id, bool must_be_writable) {
   std::ifstream file(fmt::format("/proc/{}/maps", thread_id));
   for (std::string line; std::getline(file, line);) {
@@ -256,34 +214,6 @@ bool has_file_mapping(pid_t thread_id, InodeId inode_id, bool must_be_writable) 
 
 bool is_same_process(pid_t thread_id, pid_t other_thread_id) {
   return ::access(fmt::format("/proc/{}/task/{}", thread_id, other_thread_id).c_str(), F_OK) == 0;
-}
-
-Task<CloseCall> inspect_close_call(pid_t thread_id, ThreadPool& threads) {
-  if (thread_id == 0) co_return CloseCall::kUnknown;
-  if (co_await is_holding_exec_lock(thread_id, threads)) co_return CloseCall::kImplicit;
-  if (is_exiting(thread_id) && has_exit_signal(thread_id, SIGBUS)) co_return CloseCall::kBusError;
-  // A thread that was killed during its close may be gone.
-  if (is_exiting(thread_id) || ::getpgid(thread_id) < 0) co_return CloseCall::kImplicit;
-  const int64_t number = (co_await read_system_call(thread_id)).number;
-  if (number == kNoSystemCall) co_return CloseCall::kUnknown;
-  co_return std::ranges::count(kExplicitCloseCalls, number) > 0 ? CloseCall::kExplicit : CloseCall::kImplicit;
-}
-
-Task<bool> may_have_writable_descriptor(pid_t thread_id, InodeId inode_id, ThreadPool& threads) {
-  const auto search_processes = [thread_id, inode_id] {
-    const std::vector<pid_t> lineage = read_lineage(thread_id, 2);
-    std::error_code error;
-    if (lineage.size() == 2)
-      std::ignore = std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", lineage[1]), error);
-    if (error == std::errc::permission_denied) return true;
-    for (const std::filesystem::path& process_path : list_proc_directory("/proc")) {
-      for (const std::filesystem::path& info_path : list_proc_directory(process_path / "fdinfo")) {
-        if (is_writable_descriptor(info_path, inode_id)) return true;
-      }
-    }
-    return false;
-  };
-  co_return (co_await with_timeout(kDescriptorSearchTimeout, threads.run(search_processes))).value_or(true);
 }
 
 Task<bool> is_lookup_retried(pid_t thread_id) {

@@ -63,24 +63,11 @@ pid_t read_process_id(pid_t thread_id);
 bool is_exiting(pid_t thread_id);
 
 // False also if the mount may not inspect the thread. It blocks while the process changes its mappings.
-bool has_writable_shared_mapping(pid_t thread_id, InodeId inode_id);
 // Without `must_be_writable`, private and read-only mappings count too.
 bool has_file_mapping(pid_t thread_id, InodeId inode_id, bool must_be_writable);
 
 // False also if one of the threads has ended or is outside the mount's PID namespace.
 bool is_same_process(pid_t thread_id, pid_t other_thread_id);
-
-enum class CloseCall : uint8_t {
-  kExplicit,  // close(2).
-  kBusError,  // An exit by SIGBUS, which is how a page fault reports an error.
-  kImplicit,  // The thread exits, or its call drops the result, as dup2(2) and execve(2) do.
-  kUnknown,   // The mount may not inspect the thread.
-};
-Task<CloseCall> inspect_close_call(pid_t thread_id, ThreadPool& threads);
-
-// False if no process that the mount may inspect has the file open for writing, and the thread's parent is
-// one of them.
-Task<bool> may_have_writable_descriptor(pid_t thread_id, InodeId inode_id, ThreadPool& threads);
 
 // True if the thread's system call repeats its path lookup once after ESTALE. False if it is not known to.
 Task<bool> is_lookup_retried(pid_t thread_id);

@@ -64,16 +64,6 @@ struct FileWrite {
   uint64_t map_epoch = 0;  // Of the writer's cluster map when it commits.
 };
 
-// Bytes that a client accepted from an application and could not store.
-struct UnsavedWrite {
-  static constexpr size_t kMaxRangeCount = 1024;
-  static constexpr uint64_t kMaxByteCount = 64 * kGiB;  // For `ranges`, and for `appended_byte_count`.
-
-  Generation base_generation = 0;  // Later saves and truncations supersede the write.
-  RangeList ranges;                // Offsets of the file.
-  uint64_t appended_byte_count = 0;
-};
-
 struct MirrorFlagChange {
   std::optional<bool> is_nosync;
   std::optional<bool> is_preferred;
@@ -102,8 +92,8 @@ class LayoutEditor {
   Status apply_write(FileWrite write, const std::function<Status(uint64_t)>& check_size = {});
   Status truncate(uint64_t size);
   Status punch_hole(ByteRange range);
-  // Makes the bytes of `write` lost. Returns kTooLarge past the limits of UnsavedWrite.
-  Status mark_unsaved(const UnsavedWrite& write);
+  // Changes no contents. A replacement of the contents sets FailedSave::kNone.
+  void set_failed_save(FailedSave failed_save);
   // Keeps the retained snapshot until it is called again with SessionId{}. Call it before truncate().
   void set_truncating_session(SessionId session_id);
   // Makes the retained snapshot the contents, as a new generation. Refused if any of it is lost.
@@ -177,6 +167,7 @@ class LayoutEditor {
   void assign_parity_mirror(MirrorId mirror_id, Layer& layer) const;
   void attach_layer(Chunk& chunk, MirrorId mirror_id, Layer layer);
   void finish_content_change();
+  void record_replacement();
 
   void receive_replacement_chunk(const Chunk& source);
 

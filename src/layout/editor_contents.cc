@@ -224,6 +224,15 @@ void LayoutEditor::finish_content_change() {
   finish_edit();
 }
 
+void LayoutEditor::set_failed_save(FailedSave failed_save) {
+  if (std::exchange(layout_.failed_save, failed_save) != failed_save) finish_edit();
+}
+
+void LayoutEditor::record_replacement() {
+  layout_.replacement_generation = layout_.data_generation;
+  set_failed_save(FailedSave::kNone);
+}
+
 Status LayoutEditor::apply_write(FileWrite write, const std::function<Status(uint64_t)>& check_size) {
   RIDGE_TRY(check_write(write));
   const uint64_t initial_size = write.should_truncate ? 0 : layout_.size;
@@ -258,15 +267,18 @@ Status LayoutEditor::apply_write(FileWrite write, const std::function<Status(uin
   for (ChunkWrite& chunk_write : write.chunks) write_chunk(std::move(chunk_write));
   if (carries_redundancy) advance_current_mirrors({});
   if (layout_.data_generation != old_generation) finish_content_change();
+  if (write.should_truncate) record_replacement();
   return {};
 }
 
 Status LayoutEditor::truncate(uint64_t size) {
   RIDGE_TRY(check_file_size(size));
   RIDGE_TRY(check_sweep_limit());
-  if (size == layout_.size) return {};
-  zero_range({size, kMaxFileSize}, size);
-  finish_content_change();
+  if (size != layout_.size) {
+    zero_range({size, kMaxFileSize}, size);
+    finish_content_change();
+  }
+  if (size <= kMaxReplacingTruncationSize) record_replacement();
   return {};
 }
 

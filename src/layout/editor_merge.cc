@@ -7,6 +7,7 @@
 namespace ridge {
 
 void LayoutEditor::merge_layout(const FileLayout& source, std::span<const Chunk> chunks) {
+  layout_.failed_save = source.failed_save;
   adopt_new_mirrors(source);
   for (const Mirror& mirror : source.mirrors) {
     // After a refusal, the next merge tries again.

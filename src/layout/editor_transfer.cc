@@ -44,6 +44,7 @@ FileLayout make_split_layout(const FileLayout& layout, MirrorId mirror_id) {
   new_layout.mirrors.front().generation = new_layout.data_generation = mirror.generation;
   new_layout.mirrors.front().size = new_layout.size = mirror.size;
   new_layout.is_receiving_chunks = true;
+  if (is_mirror_current(layout, mirror)) new_layout.failed_save = layout.failed_save;
   return new_layout;
 }
 
@@ -72,6 +73,7 @@ Status LayoutEditor::begin_replacement(const FileLayout& staging_layout) {
     if (mirror.generation == layout_.truncation_generation) mirror.generation = layout_.data_generation;
   }
   layout_.is_receiving_chunks = true;
+  record_replacement();
   finish_edit();
   return {};
 }

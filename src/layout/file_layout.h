@@ -77,6 +77,17 @@ struct ChunkCounts {
   bool operator==(const ChunkCounts&) const = default;
 };
 
+// A save that failed without a report to the application. The file has its last saved bytes. In order of
+// severity.
+enum class FailedSave : uint8_t {
+  kNone = 0,
+  kWrites,
+  kMappedStores,  // Reads fail.
+};
+
+// A truncation to at most this size replaces the file. SQLite resets its -shm file by one to 3 bytes.
+inline constexpr uint64_t kMaxReplacingTruncationSize = 3;
+
 // Only LayoutEditor changes it.
 struct FileLayout {
   uint64_t size = 0;
@@ -97,6 +108,8 @@ struct FileLayout {
   Generation truncation_generation = 0;  // Of the last change that reduced the size.
   // A ChunkTransfer has not yet stored all chunks of the present contents, so they cannot be read or changed.
   bool is_receiving_chunks = false;
+  FailedSave failed_save = FailedSave::kNone;
+  Generation replacement_generation = 0;  // After the last change that replaced all contents.
 
   bool operator==(const FileLayout&) const = default;
 };

@@ -62,6 +62,11 @@ std::optional<AuditedOperation> describe_request(const RestoreFileRequest& reque
   return AuditedOperation{"lost restore", "", request.inode_id};
 }
 
+std::optional<AuditedOperation> describe_request(const DismissFailedSaveRequest& request) {
+  if (request.is_dry_run) return std::nullopt;
+  return AuditedOperation{"lost dismiss", "", request.inode_id};
+}
+
 std::optional<AuditedOperation> describe_request(const SetAttributesRequest& request) {
   if (!request.change.policy) return std::nullopt;
   return AuditedOperation{"policy set", format_policy_change(request.change), request.inode_id};

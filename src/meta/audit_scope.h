@@ -1,6 +1,7 @@
 #pragma once
 
 #include "meta/shard.h"
+#include "protocol/failed_save_messages.h"
 #include "protocol/mirror_messages.h"
 #include "protocol/namespace_messages.h"
 #include "protocol/quota_messages.h"
@@ -18,6 +19,7 @@ struct AuditedOperation {
 // These return nullopt for a request that changes no layout, policy or quota.
 std::optional<AuditedOperation> describe_request(const ChangeMirrorsRequest& request);
 std::optional<AuditedOperation> describe_request(const RestoreFileRequest& request);
+std::optional<AuditedOperation> describe_request(const DismissFailedSaveRequest& request);
 std::optional<AuditedOperation> describe_request(const SetAttributesRequest& request);
 std::optional<AuditedOperation> describe_request(const CreateRequest& request);
 std::optional<AuditedOperation> describe_request(const SetQuotaRequest& request);

@@ -24,6 +24,8 @@ constexpr ClusterMetric kClusterMetrics[] = {
     {"degraded_file_count", "ridge_cluster_degraded_files", "Files with a blob that cannot be read."},
     {"unavailable_file_count", "ridge_cluster_unavailable_files", "Files with bytes whose servers are down."},
     {"lost_file_count", "ridge_cluster_lost_files", "Files with bytes that have no source."},
+    {"failed_save_file_count", "ridge_cluster_failed_save_files",
+     "Files whose writer was not told of a failed save."},
     {"unplaceable_file_count", "ridge_cluster_unplaceable_files",
      "Files without enough failure domains or space."},
     {"queued_file_count", "ridge_cluster_queued_files", "Files in the resync queue."},

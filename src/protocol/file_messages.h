@@ -106,17 +106,6 @@ struct PunchHoleRequest {
   ByteRange range;
 };
 
-// A mutation that records a failed save which no call could report: its bytes become lost.
-struct MarkUnsavedRequest {
-  static constexpr MethodId kMethod = 510;
-  static constexpr Role kMinimumRole = Role::kUser;
-  using Reply = ChangeContentsReply;
-
-  RequestHeader header;
-  InodeId inode_id{};
-  UnsavedWrite write;
-};
-
 struct GetLayoutReply {
   Attributes attributes;
   uint64_t map_epoch = 0;            // A map of this epoch has every target of `chunks`.

@@ -103,6 +103,7 @@ enum class WaitOutcome : uint8_t {
   kLost,
   kUnplaceable,   // Too few failure domains are up, or there is no space.
   kNotRedundant,  // It is synchronized, but its layout is a single copy.
+  kFailedSave,    // See FileLayout::failed_save.
 };
 
 struct WaitForFileReply {

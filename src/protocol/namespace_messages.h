@@ -39,6 +39,9 @@ struct OpenOptions {
   uint64_t close_report_count = 0;
 };
 
+// A tree with less room than this counts as being at its quota.
+inline constexpr uint64_t kMinQuotaRoomBytes = 16 * kKiB;
+
 struct InodeReply {
   Attributes attributes;
   std::optional<FileLayout> layout;
@@ -61,6 +64,7 @@ struct InodeReply {
   uint64_t lookup_capability = 0;     // The same for an open with read access, and its reads.
   uint64_t reference_capability = 0;  // For a user key's SessionReport.
   uint64_t lease_incarnation = 0;     // After CreateRequest::should_lease_whole_file, as in LeaseRangeReply.
+  bool is_at_quota = false;           // For an open with write access. It is an estimate.
 };
 
 // A read.
@@ -256,8 +260,7 @@ struct SetXattrRequest {
 struct SetLockReply {
   // Of the session on this shard. It changes when the session resumes after expiry.
   uint64_t incarnation = 0;
-  bool holds_locks = false;        // The session has a lock on the inode after the request.
-  Generation data_generation = 0;  // Of the file, if the request took a lock.
+  bool holds_locks = false;  // The session has a lock on the inode after the request.
 };
 
 // A mutation that takes, converts or releases a lock. A conflict is kWouldBlock.

@@ -39,6 +39,7 @@ struct FileCounts {
   uint64_t reclaiming_file_count = 0;
   uint64_t pending_deletion_count = 0;
   uint64_t deferred_bytes = 0;  // The sum of ChunkFlags::deferred_bytes.
+  uint64_t failed_save_file_count = 0;
 
   bool operator==(const FileCounts&) const = default;
 };
@@ -113,6 +114,7 @@ struct WaitForShardReply {
   uint64_t lost_file_count = 0;
   uint64_t unplaceable_file_count = 0;
   uint64_t nonredundant_file_count = 0;  // A lower bound while files are queued.
+  uint64_t failed_save_file_count = 0;
 };
 
 // Waits, for at most a second, until all that was saved before the first call is synchronized, lost or

@@ -40,6 +40,8 @@ std::string summarize_safety(const Json& status) {
     text = problems.empty() ? fmt::format("all {} files are protected", file_count)
                             : fmt::format("of {} files, {}", file_count, fmt::join(problems, ", "));
   }
+  if (const uint64_t count = status.at("failed_save_file_count"); count > 0)
+    text += fmt::format("; {} files have a failed save", count);
   if (!status.at("full_meta_nodes").empty()) text += "; a metadata disk is full, so new files are refused";
   if (!status.at("failed_disks").empty())
     text += fmt::format("; {} disks have failed", status.at("failed_disks").size());
@@ -177,6 +179,7 @@ Task<Status> describe_cluster(ClusterConnection& connection, const ClusterView& 
             {"degraded_file_count", counts.degraded_file_count},
             {"unavailable_file_count", status.outage_counts.unavailable_file_count},
             {"lost_file_count", counts.lost_file_count},
+            {"failed_save_file_count", counts.failed_save_file_count},
             {"counts_are_lower_bounds", !files.is_exact()},
             {"unavailable_shards", files.unavailable_shard_ids},
             {"resync_paused", cluster.settings.is_resync_paused}};

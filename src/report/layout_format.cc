@@ -16,6 +16,10 @@ std::vector<std::string> list_flags(const Mirror& mirror) {
   return flags;
 }
 
+std::string_view format_failed_save(FailedSave failed_save) {
+  return failed_save == FailedSave::kMappedStores ? "mapped-stores" : "writes";
+}
+
 // `report` may be null.
 Json convert_mirror_to_json(const FileLayout& layout, const Mirror& mirror, const MirrorReport* report) {
   const bool is_parity = mirror.kind == MirrorKind::kParity;
@@ -77,6 +81,7 @@ Json convert_layout_to_json(std::string_view path, const LayoutReport& report) {
                  {"lost", report.is_lost},
                  {"protected", report.is_protected},
                  {"sync", format_sync_mode(layout.sync_mode)}};
+  if (layout.failed_save != FailedSave::kNone) object["failed_save"] = format_failed_save(layout.failed_save);
   if (!report.lost_ranges.empty()) object["lost_ranges"] = convert_ranges_to_json(report.lost_ranges);
   if (!report.unavailable_ranges.empty())
     object["unavailable_ranges"] = convert_ranges_to_json(report.unavailable_ranges);
@@ -92,6 +97,8 @@ std::string format_layout(std::string_view name, const LayoutReport& report) {
       fmt::format("{}: {} bytes, generation {}, layout version {}, {}, fault tolerance {}\n",
                   escape_for_terminal(name), layout.size, layout.data_generation, layout.layout_version,
                   report.is_protected ? "protected" : "unprotected", report.fault_tolerance);
+  if (layout.failed_save != FailedSave::kNone)
+    text += fmt::format("  failed save: {}\n", format_failed_save(layout.failed_save));
   if (!report.lost_ranges.empty()) text += fmt::format("  lost: {}\n", format_ranges(report.lost_ranges));
   if (!report.unavailable_ranges.empty())
     text += fmt::format("  unavailable: {}\n", format_ranges(report.unavailable_ranges));

@@ -32,7 +32,8 @@ def require_recovery(deployment: Deployment, recorder: Recorder) -> None:
 
 def list_lost_files(deployment: Deployment, recorder: Recorder) -> list[JsonObject]:
     with recorder.record("lost_list") as reply:
-        reply["files"] = deployment.run_checked("lost", "list")
+        # A file with a failed save has no ranges while it is readable.
+        reply["files"] = [file for file in deployment.run_checked("lost", "list") if file["ranges"]]
     files: list[JsonObject] = reply.get("files", [])
     return files
 

@@ -56,10 +56,12 @@ class Audit:
                 list(executor.map(lambda key: Worker(self._client, self._recorder).read_file(key), keys))
         with self._recorder.record("requirement", name="status counts the lost files"):
             status = self._deployment.run("status").objects[0]
-            if status["lost_file_count"] + status["unavailable_file_count"] < len(lost_keys):
+            counts = [status[f"{state}_file_count"] for state in ("lost", "unavailable", "failed_save")]
+            if sum(counts) < len(lost_keys):
                 raise OSError(f"{len(lost_keys)} files are listed as lost, but the status is {status}")
         with self._recorder.record("requirement", name="lost files can be replaced"):
             self._clear_losses(lost_keys)
+            self._deployment.run_checked("lost", "dismiss", "-r", f"ridge:{ROOT}")
             self._wait_for_empty_lost_list()
         for arguments in (
             ("repair", "wait", "--timeout", WAIT_TIMEOUT),

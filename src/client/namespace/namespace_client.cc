@@ -339,11 +339,9 @@ Task<> NamespaceClient::confirm_locks(ShardId shard_id) {
   };
   ConfirmLocksRequest request{caller_.get_session_id()};
   while (has_lock_owner()) {
-    const TimePoint request_time = get_time();
     const Result<ConfirmLocksReply> reply = co_await caller_.get_connection().call_shard(shard_id, request);
     if (reply) {
       request.check_id = reply->check_id;
-      caller_.get_lock_fences().record_renewal({shard_id, reply->incarnation}, request_time);
     } else {
       co_await sleep_for(kRetryDelay);
     }
@@ -374,11 +372,10 @@ Task<Status> NamespaceClient::set_lock(Credentials credentials, InodeId inode_id
   }
   while (true) {
     add_lock_owner(owner);
-    const TimePoint request_time = get_time();
     const Result<SetLockReply> reply = co_await caller_.send_mutation(shard_id, request);
     if (reply) {
       add_lock_owner(owner);
-      co_return fences.record_acquisition(inode_id, *reply, request_time);
+      co_return fences.record_acquisition(inode_id, *reply);
     }
     if (!should_wait || !reply.has_error_code(ErrorCode::kWouldBlock)) co_return reply.error();
     RIDGE_CO_TRY(co_await wait_for_lock(request.header.credentials, inode_id, lock));

@@ -179,7 +179,6 @@ class ShardCaller {
     }
     if constexpr (requires { reply->attributes; }) {
       if (reply) record_orphan_change(reply->attributes);
-      if (reply && request.header.required_incarnation != 0) lock_fences_.record_change(reply->attributes);
     }
     if (reply.has_error_code(ErrorCode::kSessionExpired)) co_await update_minimum_issue_time(shard_id);
     co_return reply;

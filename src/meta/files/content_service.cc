@@ -21,7 +21,6 @@ constexpr size_t kMaxListedGrantCount = 4096;
 // The patches of a chunk that cannot be folded may grow to this multiple of their bounds.
 constexpr uint64_t kMaxResidualLoadPercent = 400;
 constexpr Duration kResyncRequestTime = 5s;
-constexpr Duration kMarkReservationTimeout = 5s;
 
 // Returns the blobs of `write`, sorted by id.
 Result<std::vector<BlobRef>> list_written_blobs(const FileWrite& write) {
@@ -47,14 +46,6 @@ uint64_t count_written_bytes(const FileWrite& write) {
   uint64_t byte_count = 0;
   for (const ChunkWrite& chunk : write.chunks) byte_count += count_bytes(chunk.layer.ranges);
   return byte_count;
-}
-
-// Returns the ranges of the file that `write` changes, unless it appends.
-RangeList list_written_ranges(const FileWrite& write, uint64_t file_size) {
-  if (write.should_truncate && file_size > 0) return {{0, kMaxFileSize}};
-  RangeList ranges;
-  for (const ChunkWrite& chunk : write.chunks) append_file_ranges(ranges, chunk.layer.ranges, chunk.index);
-  return ranges;
 }
 
 Status check_grant_count(size_t count) {
@@ -115,7 +106,6 @@ void ContentService::add_handlers(RpcService& service, InodeCreator& inode_creat
   service.add_handler(this, &ContentService::get_grant_states);
   service.add_handler(this, &ContentService::commit_write);
   service.add_handler(this, &ContentService::punch_hole);
-  service.add_handler(this, &ContentService::mark_unsaved);
   service.add_handler(this, &ContentService::create_staging_file);
   service.add_handler(this, &ContentService::replace_contents);
   service.add_handler(this, &ContentService::get_layout);
@@ -192,13 +182,6 @@ Status ContentService::check_overfull_chunk(const Inode& inode, ChunkIndex index
                     "chunk {} has too many patches, and resync cannot fold them; see 'ridge status'", index);
 }
 
-void ContentService::record_saved_ranges(Transaction& transaction, Inode& inode, SessionId session_id,
-                                         Generation previous_generation, const RangeList& ranges) {
-  const Generation generation = inode.contents.layout.data_generation;
-  record_save(inode.contents.save_history, session_id, generation, ranges);
-  save_tracker_.record_save(transaction, inode.id, session_id, {previous_generation, generation, ranges});
-}
-
 Status ContentService::write_file(Transaction& transaction, Inode& inode, SessionId session_id,
                                   FileWrite write, const WriteOptions& options) {
   RIDGE_ASSIGN(const std::vector<BlobRef> blobs, list_written_blobs(write));
@@ -235,9 +218,6 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
     return state_.shard.get_quotas().check_size(transaction, inode, size);
   };
   const bool is_append = write.assumed_append_offset && !write.should_truncate;
-  const RangeList written_ranges = list_written_ranges(write, layout.size);
-  const uint64_t initial_size = layout.size;
-  const Generation initial_generation = layout.data_generation;
   const uint64_t byte_count = count_written_bytes(write);
   const Status status = run_truncation(editor, layout, should_keep_snapshot ? session_id : SessionId{}, [&] {
     return editor.apply_write(std::move(write), std::cref(check_size));
@@ -245,11 +225,6 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
   if (!is_append && options.new_file_policy == nullptr && !blobs.empty())
     state_.layout_holds.record_result(inode.id, session_id, byte_count, status);
   RIDGE_TRY(status);
-  if (layout.data_generation != initial_generation) {
-    record_saved_ranges(
-        transaction, inode, session_id, initial_generation,
-        is_append && layout.size > initial_size ? RangeList{{initial_size, layout.size}} : written_ranges);
-  }
   if (options.is_closing && layout.truncating_session_id == session_id) editor.set_truncating_session({});
   state_.claim_blobs(transaction, blobs);
   state_.pacer.record_commit(deferred_bytes);
@@ -267,16 +242,7 @@ Status ContentService::truncate_file(Transaction& transaction, Inode& inode, uin
   FileEdit edit(state_, transaction, inode);
   LayoutEditor& editor = edit.get_editor();
   const FileLayout& layout = inode.contents.layout;
-  const bool is_shrinking = size < layout.size;
-  const Generation initial_generation = layout.data_generation;
   RIDGE_TRY(run_truncation(editor, layout, truncating_session_id, [&] { return editor.truncate(size); }));
-  if (is_shrinking) {
-    record_saved_ranges(transaction, inode, truncating_session_id, initial_generation,
-                        {{size, kMaxFileSize}});
-  } else if (layout.data_generation != initial_generation) {
-    save_tracker_.record_save(transaction, inode.id, truncating_session_id,
-                              {initial_generation, layout.data_generation, {}});
-  }
   edit.finish();
   return {};
 }
@@ -390,85 +356,27 @@ Task<Result<ChangeContentsReply>> ContentService::commit_write(const Identity& i
       [&](RequestContext& context) { return apply_commit(context, request); });
 }
 
-Result<ChangeContentsReply> ContentService::apply_change(
-    RequestContext& context, InodeId inode_id,
-    absl::FunctionRef<Status(Transaction&, LayoutEditor&, Inode&)> change) {
-  RIDGE_ASSIGN(Inode inode, load_accessible_file(context, inode_id, kWriteAccess));
-  RIDGE_TRY(check_writable(inode));
-  FileEdit edit(state_, context.transaction, inode);
-  RIDGE_TRY(change(context.transaction, edit.get_editor(), inode));
-  edit.finish(get_write_queue_update(inode));
-  record_content_change(context.caller, context.now, inode);
-  state_.shard.get_inodes().store(context.transaction, inode);
-  return ChangeContentsReply{get_attributes(inode), redact_layout(context.caller, inode.contents.layout),
-                             inode.contents.layout.size};
-}
-
 Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& identity,
                                                              PunchHoleRequest request) {
-  const auto change = [&](Transaction& transaction, LayoutEditor& editor, Inode& inode) -> Status {
-    const Generation initial_generation = inode.contents.layout.data_generation;
-    RIDGE_TRY(editor.punch_hole(request.range));
-    const ByteRange hole = intersect_range(request.range, {0, inode.contents.layout.size});
-    if (!hole.empty())
-      record_saved_ranges(transaction, inode, request.header.session_id, initial_generation, {hole});
-    return {};
-  };
-  co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
-      identity, request.header, request.inode_id,
-      [&](RequestContext& context) -> Result<ChangeContentsReply> {
-        for (const auto& [index, load_percent] : state_.chunks.list_overfull_chunks(request.inode_id)) {
-          // Only a hole inside one chunk can add a range to it.
-          if (index != request.range.begin / kChunkSize || index != request.range.end / kChunkSize) continue;
-          RIDGE_ASSIGN(const Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
-          RIDGE_TRY(check_overfull_chunk(inode, index, load_percent));
-        }
-        RIDGE_TRY(load_accessible_file(context, request.inode_id, kWriteAccess));
-        RIDGE_TRY(recall_range_leases(state_.shard, context, request.inode_id, request.range));
-        return apply_change(context, request.inode_id, change);
-      });
-}
-
-Task<Result<ChangeContentsReply>> ContentService::mark_unsaved(const Identity& identity,
-                                                               MarkUnsavedRequest request) {
-  QuotaEnforcer& quotas = state_.shard.get_quotas();
-  const auto check_quota = [&](Transaction& transaction) -> Status {
-    RIDGE_ASSIGN(const Inode inode, state_.shard.get_inodes().load_file(transaction, request.inode_id));
-    const RangeList& ranges = request.write.ranges;
-    const uint64_t append_offset =
-        std::max(inode.contents.layout.size, ranges.empty() ? 0 : ranges.back().end);
-    return quotas.check_size(transaction, inode, append_offset + request.write.appended_byte_count);
-  };
-  co_await with_timeout(kMarkReservationTimeout, quotas.reserve_for_check(check_quota));
-  bool exceeds_quota = false;
-  const auto change = [&](Transaction& transaction, LayoutEditor& editor, const Inode& inode) -> Status {
-    const InodeContents& contents = inode.contents;
-    UnsavedWrite write = request.write;
-    if (exceeds_quota && is_valid_range_list(write.ranges)) {
-      // One lost byte stands for the whole extension.
-      write.ranges = subtract_ranges(write.ranges, RangeList{ByteRange{contents.layout.size, UINT64_MAX}});
-      write.appended_byte_count = 1;
+  const auto apply_hole = [&](RequestContext& context) -> Result<ChangeContentsReply> {
+    RIDGE_ASSIGN(Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
+    for (const auto& [index, load_percent] : state_.chunks.list_overfull_chunks(inode.id)) {
+      // Only a hole inside one chunk can add a range to it.
+      if (index == request.range.begin / kChunkSize && index == request.range.end / kChunkSize)
+        RIDGE_TRY(check_overfull_chunk(inode, index, load_percent));
     }
-    const Generation initial_generation = contents.layout.data_generation;
-    SaveHistory history = contents.save_history;
-    if (auto ranges = save_tracker_.find_ranges_saved_since(transaction, inode.id, write.base_generation,
-                                                            initial_generation))
-      history = {.entries = {{.first_generation = write.base_generation + 1, .ranges = std::move(*ranges)}}};
-    RIDGE_TRY(mark_unsaved_write(editor, contents.layout, history, std::move(write)));
-    save_tracker_.record_save(transaction, inode.id, request.header.session_id,
-                              {initial_generation, contents.layout.data_generation, {}});
-    return {};
+    RIDGE_TRY(recall_range_leases(state_.shard, context, inode.id, request.range));
+    RIDGE_TRY(check_writable(inode));
+    FileEdit edit(state_, context.transaction, inode);
+    RIDGE_TRY(edit.get_editor().punch_hole(request.range));
+    edit.finish(get_write_queue_update(inode));
+    record_content_change(context.caller, context.now, inode);
+    state_.shard.get_inodes().store(context.transaction, inode);
+    return ChangeContentsReply{get_attributes(inode), redact_layout(context.caller, inode.contents.layout),
+                               inode.contents.layout.size};
   };
-  co_return co_await state_.shard.run_mutation<ChangeContentsReply>(
-      identity, request.header, request.inode_id,
-      [&](RequestContext& context) -> Result<ChangeContentsReply> {
-        for (const auto& [index, load_percent] : state_.chunks.list_overfull_chunks(request.inode_id)) {
-          if (load_percent >= kFullRecordLoadPercent)
-            return make_error(ErrorCode::kTooLarge, "the record of chunk {} is at its size limit", index);
-        }
-        exceeds_quota = !check_quota(context.transaction) && quotas.take_demand();
-        return apply_change(context, request.inode_id, change);
-      });
+  co_return co_await state_.shard.run_mutation<ChangeContentsReply>(identity, request.header,
+                                                                    request.inode_id, apply_hole);
 }
 
 Task<> ContentService::mark_missing_blobs(std::vector<Chunk>& chunks) {

@@ -3,7 +3,6 @@
 #include "meta/files/append_reservations.h"
 #include "meta/files/requested_passes.h"
 #include "meta/files/resync_scheduler.h"
-#include "meta/files/save_tracker.h"
 #include "meta/files/space_reporter.h"
 #include "meta/files/write_verifier.h"
 #include "meta/inode_creator.h"
@@ -46,25 +45,18 @@ class ContentService {
   // Removes background redundancy that does not match, and so leaves it to resync.
   Status verify_chunks(InodeId inode_id, FileWrite& write);
   Status check_targets(Transaction& transaction, std::span<const BlobRef> blobs, uint64_t writer_map_epoch);
-  void record_saved_ranges(Transaction& transaction, Inode& inode, SessionId session_id,
-                           Generation previous_generation, const RangeList& ranges);
   Task<> refresh_map();
   Task<> mark_missing_blobs(std::vector<Chunk>& chunks);
   Result<Inode> load_accessible_file(RequestContext& context, InodeId inode_id, AccessMask access);
   Result<ChangeContentsReply> apply_commit(RequestContext& context, CommitWriteRequest& request);
   Result<ReplaceContentsReply> begin_replacement(RequestContext& context,
                                                  const ReplaceContentsRequest& request);
-  // Runs a change of contents that commits no blobs.
-  Result<ChangeContentsReply> apply_change(
-      RequestContext& context, InodeId inode_id,
-      absl::FunctionRef<Status(Transaction&, LayoutEditor&, Inode&)> change);
 
   Task<Result<AcquireGrantReply>> acquire_grant(const Identity& identity, AcquireGrantRequest request);
   Task<Result<RenewGrantsReply>> renew_grants(const Identity& identity, RenewGrantsRequest request);
   Task<Result<GetGrantStatesReply>> get_grant_states(const Identity& identity, GetGrantStatesRequest request);
   Task<Result<ChangeContentsReply>> commit_write(const Identity& identity, CommitWriteRequest request);
   Task<Result<ChangeContentsReply>> punch_hole(const Identity& identity, PunchHoleRequest request);
-  Task<Result<ChangeContentsReply>> mark_unsaved(const Identity& identity, MarkUnsavedRequest request);
   Task<Result<InodeReply>> create_staging_file(const Identity& identity, CreateStagingFileRequest request);
   Task<Result<ReplaceContentsReply>> replace_contents(const Identity& identity,
                                                       ReplaceContentsRequest request);
@@ -78,7 +70,6 @@ class ContentService {
   InodeCreator* inode_creator_ = nullptr;
   WriteVerifier verifier_{state_.shard.get_receipts()};
   AppendReservations append_reservations_;
-  SaveTracker save_tracker_{state_.shard.get_opens()};
   TaskGroup map_refresh_;
 };
 

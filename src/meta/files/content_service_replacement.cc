@@ -48,7 +48,6 @@ Result<ReplaceContentsReply> ContentService::begin_replacement(RequestContext& c
       transaction, get_parent_id(inode),
       {.byte_count = staging_layout.size - std::min(staging_layout.size, layout.size)},
       {get_parent_id(staging_inode)}));
-  const Generation initial_generation = layout.data_generation;
   RIDGE_TRY(edit.get_editor().begin_replacement(staging_layout));
 
   RIDGE_RECORD_BRANCH("contents replaced from a staging file");
@@ -56,7 +55,6 @@ Result<ReplaceContentsReply> ContentService::begin_replacement(RequestContext& c
   for (auto [entry, end] = state_.blob_recorders.equal_range(inode.id); entry != end; ++entry) {
     for (const Mirror& mirror : layout.mirrors) entry->second->record_missing_blob(mirror.id);
   }
-  record_saved_ranges(transaction, inode, context.session_id, initial_generation, {{0, kMaxFileSize}});
   edit.finish();
   record_content_change(context.caller, context.now, inode);
   inode.modification_time =

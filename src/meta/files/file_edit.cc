@@ -125,13 +125,16 @@ uint64_t FileEdit::log_change() {
   return state_.changes.add_layout_change(std::move(change));
 }
 
-void FileEdit::update_derived_state(const FileCounts& new_counts, SessionId truncating_session_id) {
+void FileEdit::update_derived_state(const FileCounts& new_counts, SessionId truncating_session_id,
+                                    bool has_failed_save) {
   ++state_.get_edit_count(inode_.id);
   if (new_counts != old_counts_) {
     FileCounts change = new_counts;
     add_file_counts(change, old_counts_, -1);
     state_.totals.add_counts(inode_.id, change);
   }
+  if (has_failed_save && !had_failed_save_) transaction_.put(make_key(FileKey::kFailedSave, inode_.id), {});
+  if (!has_failed_save && had_failed_save_) transaction_.erase(make_key(FileKey::kFailedSave, inode_.id));
   if (truncating_session_id == old_truncating_session_id_) return;
   if (old_truncating_session_id_ != SessionId{}) {
     transaction_.erase(make_key(FileKey::kTruncatedFile, old_truncating_session_id_, inode_.id));
@@ -145,6 +148,7 @@ void FileEdit::record_exposure(Duration duration) { record_duration(state_.stati
 
 bool FileEdit::finish(const QueueUpdate& update) {
   InodeContents& contents = inode_.contents;
+  contents.save_history = {};
   // A new file has no layout before the edit.
   if (contents.layout.data_generation != old_data_generation_ && old_layout_version_ != 0)
     state_.shard.get_leases().recall_content_leases(inode_.id);
@@ -167,7 +171,8 @@ bool FileEdit::update_queue_and_counts(const QueueUpdate& update) {
   if (old_entry && counts.stale_file_count < old_counts_.stale_file_count) {
     record_exposure(state_.queue.get_age(old_entry->pending_since));
   }
-  update_derived_state(counts, contents.layout.truncating_session_id);
+  update_derived_state(counts, contents.layout.truncating_session_id,
+                       contents.layout.failed_save != FailedSave::kNone);
   return contents.queue_entry != old_entry;
 }
 
@@ -215,7 +220,7 @@ bool FileEdit::erase_file() {
   state_.queue.set_entry(transaction_, inode_.id, inode_.contents.queue_entry, std::nullopt);
   const bool is_automatic = inode_.is_linkable || inode_.contents.is_deletion_restored;
   state_.drop_blobs(transaction_, 0, is_automatic);
-  update_derived_state({}, SessionId{});
+  update_derived_state({}, SessionId{}, /*has_failed_save=*/false);
   if (is_last) return true;
   if (is_automatic) transaction_.put(make_key(FileKey::kDeletedFile, inode_.id), kNeverNamedValue);
   return false;

@@ -60,7 +60,8 @@ class FileEdit final : public ChunkStore {
   bool update_queue_and_counts(const QueueUpdate& update);
   // Returns DroppedBlob::change_sequence for the blobs that the edit dropped.
   uint64_t log_change();
-  void update_derived_state(const FileCounts& new_counts, SessionId truncating_session_id);
+  void update_derived_state(const FileCounts& new_counts, SessionId truncating_session_id,
+                            bool has_failed_save);
 
   FileState& state_;
   Transaction& transaction_;
@@ -70,6 +71,7 @@ class FileEdit final : public ChunkStore {
   uint64_t old_layout_version_;
   Generation old_data_generation_;
   SessionId old_truncating_session_id_;
+  bool had_failed_save_ = inode_.contents.layout.failed_save != FailedSave::kNone;
   absl::btree_set<ChunkIndex> logged_chunk_indexes_;
   std::vector<Chunk> released_chunks_;
 };

@@ -10,6 +10,7 @@
 namespace ridge {
 
 enum class FileKey : uint8_t {
+  kFailedSave = 'A',
   kTargetGroup = 'B',
   kChunk = 'C',
   kDeletedFile = 'D',
@@ -24,7 +25,7 @@ enum class FileKey : uint8_t {
   kOpenGrant = 'O',
   kTransfer = 'P',
   kQueueEntry = 'Q',
-  kLoggedSave = 'R',
+  kLoggedSave = 'R',  // Only format version 4 wrote it, kSavePosition and kSaveLogBounds.
   kTruncatedFile = 'S',
   kGroupOfTarget = 'T',
   kSavePosition = 'U',

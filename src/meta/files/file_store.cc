@@ -5,6 +5,7 @@
 #include "meta/files/admin_service.h"
 #include "meta/files/colocation_scanner.h"
 #include "meta/files/content_service.h"
+#include "meta/files/failed_save_service.h"
 #include "meta/files/file_edit.h"
 #include "meta/files/health_scanner.h"
 #include "meta/files/mirror_service.h"
@@ -40,6 +41,7 @@ class FileStore::Implementation {
   ContentService content_service{*state, pass_runner, scheduler, space_reporter};
   WriterResyncService writer_resync_service{*state};
   SaveCheckService save_check_service{*state, resyncer};
+  FailedSaveService failed_save_service{*state};
   MirrorService mirror_service{*state, pass_runner};
   AdminService admin_service{*state, resyncer};
   WaitService wait_service{*state, scheduler};
@@ -69,6 +71,7 @@ void FileStore::add_handlers(RpcService& service, InodeCreator& inode_creator) {
   implementation_->content_service.add_handlers(service, inode_creator);
   implementation_->writer_resync_service.add_handlers(service);
   implementation_->save_check_service.add_handlers(service);
+  implementation_->failed_save_service.add_handlers(service);
   implementation_->mirror_service.add_handlers(service, inode_creator);
   implementation_->admin_service.add_handlers(service);
   implementation_->change_logger.add_handlers(service);

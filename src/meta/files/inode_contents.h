@@ -7,7 +7,6 @@
 
 #include "layout/chunk.h"
 #include "layout/file_layout.h"
-#include "meta/files/save_history.h"
 
 namespace ridge {
 
@@ -31,6 +30,19 @@ struct QueueEntry {
   uint64_t pending_since = 0;
 
   bool operator==(const QueueEntry&) const = default;
+};
+
+// Only format versions up to 4 used it. The next edit of the file empties it.
+struct SaveHistory {
+  struct Entry {
+    SessionId session_id{};
+    Generation first_generation = 0;
+    Generation last_generation = 0;
+    RangeList ranges;
+  };
+
+  std::vector<Entry> entries;
+  Generation last_dropped_generation = 0;
 };
 
 // Only FileStore changes it.

@@ -26,6 +26,9 @@ Status check_restore_is_needed(const FileState& state, Transaction& transaction,
                  "generation {} is not lost, and a restore would discard it; if its server is gone, run "
                  "'ridge server fail' first",
                  layout.data_generation);
+  if (layout.failed_save != FailedSave::kNone)
+    error.message =
+        "a save failed, but the file has its last saved contents; keep them with 'ridge lost dismiss'";
   for (const ChunkIndex index : indexes) {
     std::optional<Chunk> stored_chunk = state.chunks.load_chunk(transaction, inode, index);
     // A chunk that needs no work has all its redundancy, and the snapshot has nothing better for it.

@@ -154,6 +154,9 @@ void ShardChecker::check_file(Transaction& transaction, const Inode& inode, Step
       !transaction.get(make_key(FileKey::kTruncatedFile, session_id, inode.id))) {
     report_violation("the truncating session of inode {} is not indexed", inode.id);
   }
+  if ((contents.layout.failed_save != FailedSave::kNone) !=
+      transaction.get(make_key(FileKey::kFailedSave, inode.id)).has_value())
+    report_violation("the index of failed saves does not match the layout of inode {}", inode.id);
   add_file_counts(step.counts, count_file(contents, !inode.links.empty()));
   ++reply_.checked_file_count;
   check_file_chunks(transaction, inode, chunks, step);

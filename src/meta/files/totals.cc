@@ -23,7 +23,8 @@ FileCounts count_file(const InodeContents& contents, bool has_name) {
           .unplaceable_file_count = is_in(QueueSection::kUnplaceable),
           .lost_queue_length = is_in(QueueSection::kLost),
           .repairing_file_count = needs_repair && !is_in(QueueSection::kUnplaceable),
-          .unplaceable_repair_file_count = needs_repair && is_in(QueueSection::kUnplaceable)};
+          .unplaceable_repair_file_count = needs_repair && is_in(QueueSection::kUnplaceable),
+          .failed_save_file_count = has_name && layout.failed_save != FailedSave::kNone};
 }
 
 FileTotals::FileTotals(Transaction& transaction)

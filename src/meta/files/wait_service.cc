@@ -30,7 +30,9 @@ void WaitService::add_handlers(RpcService& service) {
 
 WaitForShardReply WaitService::assess_wait(const WaitForShardRequest& request) {
   const FileCounts& counts = state_.totals.get().counts;
-  WaitForShardReply reply{.barrier = request.barrier, .lost_file_count = counts.lost_file_count};
+  WaitForShardReply reply{.barrier = request.barrier,
+                          .lost_file_count = counts.lost_file_count,
+                          .failed_save_file_count = counts.failed_save_file_count};
   const SectionCounts* lengths = state_.queue.find_barrier(request.barrier);
   if (lengths == nullptr) return reply;
   const auto get_length = [&](QueueSection section) { return (*lengths)[to_integer(section)]; };
@@ -166,6 +168,8 @@ Task<Result<WaitForFileReply>> WaitService::wait_for_file(const Identity& identi
     if (layout.chunk_counts.lost > 0) {
       // A pass may be about to find the blobs on a target that has returned.
       if (tracker.count_unchecked_targets() == 0) reply.outcome = WaitOutcome::kLost;
+    } else if (layout.failed_save != FailedSave::kNone) {
+      reply.outcome = WaitOutcome::kFailedSave;
     } else if (!entry || (entry->pending_since > barrier && layout.chunk_counts.degraded == 0)) {
       const bool is_redundant = has_redundancy(layout) || layout.chunk_counts.total == 0;
       reply.outcome = is_redundant ? WaitOutcome::kProtected : WaitOutcome::kNotRedundant;

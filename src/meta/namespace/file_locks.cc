@@ -72,11 +72,9 @@ void FileLocks::replace_locks(Transaction& transaction, InodeId inode_id,
 
 Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockRequest& request) {
   RIDGE_TRY(validate_lock(request.lock));
-  Generation data_generation = 0;
   if (request.lock.mode != LockMode::kUnlocked) {
     RIDGE_ASSIGN(const Inode inode, shard_.get_inodes().load(context.transaction, request.inode_id));
     RIDGE_TRY(check_lock_access(context.caller, inode, request.lock));
-    data_generation = inode.contents.layout.data_generation;
   }
   const std::vector<HeldLock> old_locks = load_locks(context.transaction, request.inode_id);
   std::vector<HeldLock> new_locks = old_locks;
@@ -96,8 +94,7 @@ Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockR
   replace_locks(context.transaction, request.inode_id, old_locks, std::move(new_locks));
   if (!conflict) {
     return SetLockReply{.incarnation = shard_.get_sessions().find_active(context.session_id)->incarnation,
-                        .holds_locks = holders_.contains({context.session_id, request.inode_id}),
-                        .data_generation = data_generation};
+                        .holds_locks = holders_.contains({context.session_id, request.inode_id})};
   }
   return make_error(ErrorCode::kWouldBlock, "inode {} is locked by process {} of another owner",
                     request.inode_id, conflict->process_id);

@@ -1,6 +1,7 @@
 #include "meta/intent_locks.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
+#include "meta/quota/quota_enforcer.h"
 
 namespace ridge {
 namespace {
@@ -74,6 +75,9 @@ InodeReply open_inode(Namespace& services, RequestContext& context, const Inode&
       reply.lookup_capability = capabilities.issue_lookup_capability(holder, inode.id);
   }
   if (open.access != 0) reply.layout = redact_layout(context.caller, inode.contents.layout);
+  reply.is_at_quota =
+      (open.access & kWriteAccess) != 0 &&
+      services.shard.get_quotas().is_known_to_lack_room(context.transaction, inode, kMinQuotaRoomBytes);
   if ((open.access & kReadAccess) != 0 && open.chunk_limit > 0) {
     reply.chunks = services.files.list_chunks(context.transaction, inode, open.chunk_limit);
   }

@@ -95,14 +95,16 @@ Status QuotaEnforcer::check_size(Transaction& transaction, const Inode& inode, u
   return check_growth(transaction, get_parent_id(inode), {.byte_count = size - std::min(size, old_size)});
 }
 
-Task<> QuotaEnforcer::reserve_for_check(absl::FunctionRef<Status(Transaction&)> check) {
-  while (true) {
-    std::ignore = check(*BackgroundTransaction(shard_.get_leadership()));
-    const std::optional<Demand> demand = take_demand();
-    if (!demand) co_return;
-    if (!co_await satisfy_demand(*demand)) co_return;
-    co_await yield_now();
-  }
+bool QuotaEnforcer::is_known_to_lack_room(Transaction& transaction, const Inode& inode, uint64_t byte_count) {
+  if (tracker_.get_table().quotas.empty() || get_parent_id(inode) == InodeId{}) return false;
+  const TreeList* tree_ids = shard_.get_inodes().get_ledger().find_trees(transaction, get_parent_id(inode));
+  return tree_ids != nullptr && std::ranges::any_of(TreeList(*tree_ids), [&](InodeId tree_id) {
+           const Quota* quota = tracker_.find_quota(tree_id);
+           return quota != nullptr &&
+                  !is_within_bound(quota->limit,
+                                   get_own_usage(transaction, tree_id) + reservations_[tree_id].peer_usage,
+                                   {.byte_count = byte_count}, quota->limit);
+         });
 }
 
 Task<Result<GetReservationRequest::Reply>> QuotaEnforcer::get_reservation(const Identity& /*identity*/,

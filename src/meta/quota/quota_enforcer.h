@@ -29,11 +29,11 @@ class QuotaEnforcer {
                       std::initializer_list<InodeId> source_directory_ids = {});
   // The same for a file that is going to have `size`.
   Status check_size(Transaction& transaction, const Inode& inode, uint64_t size);
+  // True if the last known usage of a tree above the file leaves no room for `byte_count`. It asks no shard.
+  bool is_known_to_lack_room(Transaction& transaction, const Inode& inode, uint64_t byte_count);
   std::optional<Demand> take_demand() { return std::exchange(demand_, std::nullopt); }
   // Returns kQuotaExceeded only if the usage that the shards reported after the call leaves no room.
   Task<Status> satisfy_demand(Demand demand);
-  // Satisfies the demands of `check` until it has none or one fails. For a request that must not be refused.
-  Task<> reserve_for_check(absl::FunctionRef<Status(Transaction&)> check);
 
   Task<Result<GetReservationRequest::Reply>> get_reservation(const Identity& identity,
                                                              GetReservationRequest request);

@@ -60,6 +60,7 @@ function listProblems(status) {
     ...countFiles("failed", status.unavailable_file_count, "cannot be read until their servers return. Run 'ridge lost list'."),
     ...status.failed_disks.map((disk) => ["failed-disk", `Failed disk ${disk.directory} of ${disk.server}: ${disk.reason}. Replace it.`]),
     ...countFiles("down", status.unplaceable_file_count, "cannot be placed. Add failure domains or free space."),
+    ...countFiles("slow", status.failed_save_file_count, "have a failed save. Run 'ridge lost list'. Write them again, or run 'ridge lost dismiss PATH'."),
     ...listNames("down", status.down_servers, "Servers that are down", "Start them, or run 'ridge server fail NODE'."),
     ...listNames("down", status.down_meta_nodes, "Metadata nodes that are down", "Start them."),
     ...listNames("failed", status.full_meta_nodes, "Full metadata disks", "New files are refused."),

@@ -30,7 +30,7 @@ def test_library_works_until_process_exit(start_cluster: Callable[..., Cluster])
         assert cluster.read_file(f"/{index}") == b"contents"
 
 
-def test_exit_marks_a_failed_save_unless_an_exit_handler_reports_it(start_cluster):
+def test_exit_flags_a_failed_save_unless_an_exit_handler_reports_it(start_cluster):
     cluster = start_cluster("--tls", storage_count=2)
     cluster.run("mkdir", "ridge:/limited")
     cluster.run("quota", "set", "ridge:/limited", "--bytes", "1M")

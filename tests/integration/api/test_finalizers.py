@@ -1,4 +1,4 @@
-"""A failed save that only a finalizer sees is marked as lost."""
+"""A failed save that only a finalizer sees flags its file."""
 
 import errno
 import gc
@@ -9,7 +9,7 @@ from api_environment import connect_file_system
 
 
 @pytest.mark.parametrize("options", [{"mode": "wb"}, {"mode": "wb", "block_size": 0}, {"mode": "w"}], ids=str)
-def test_failure_is_marked_unless_close_raises_it(start_cluster, options):
+def test_failure_is_flagged_unless_close_raises_it(start_cluster, options):
     cluster = start_cluster(storage_count=2)
     cluster.run("mkdir", "ridge:/limited")
     cluster.run("quota", "set", "ridge:/limited", "--bytes", "64K")

@@ -1,4 +1,4 @@
-"""A save that fails is reported by a call, or else marked as lost."""
+"""A save that fails is reported by a call, or else flags its file."""
 
 import contextlib
 import ctypes
@@ -75,20 +75,80 @@ def test_failed_save_is_never_hidden(start_cluster: Callable[..., Cluster]) -> N
     mapped_names = ["mapping"] if KERNEL_VERSION >= (6, 6) else []
     for name in mapped_names:
         store_into_mapping_after_close(directory / name)
-    lost_names = ["dup2", "execve", "exit", *mapped_names]
-    wait_until(lambda: cluster.get_status()["lost_file_count"] == len(lost_names), "the files are lost",
-               timeout_s=60)
-    lost_files = cluster.run_json("lost", "list", exit_code=None)
-    assert sorted((file["path"], file["state"]) for file in lost_files) == [
-        (f"/{name}", "lost") for name in lost_names]
-    assert all("failed to save" in file["reason"] for file in lost_files)
+    flagged_names = ["dup2", "execve", "exit", *mapped_names]
+    wait_until(lambda: cluster.get_status()["failed_save_file_count"] == len(flagged_names),
+               "the files are flagged", timeout_s=60)
+    flagged_files = cluster.run_json("lost", "list")
+    assert sorted((file["path"], file["state"], file["ranges"]) for file in flagged_files) == [
+        (f"/{name}", "failed-save", [[0, OVERSIZED_BYTE_COUNT]] if name in mapped_names else [])
+        for name in flagged_names]
+    assert (directory / "exit").read_bytes() == old_contents
     for name in mapped_names:
+        assert cluster.get_layout(f"/{name}")["failed_save"] == "mapped-stores"
         with expect_error(errno.EIO):
             (directory / name).read_bytes()
+        cluster.run("cat", f"ridge:/{name}", exit_code=3)
+        cluster.run("lost", "dismiss", directory / name)
+        assert (directory / name).read_bytes() == bytes(OVERSIZED_BYTE_COUNT)
 
-    cluster.run("lost", "restore", "ridge:/exit")
-    assert (directory / "exit").read_bytes() == old_contents
-    for name in ("dup2", "execve", *mapped_names):
-        (directory / name).unlink()
+    (directory / "dup2").unlink()
+    (directory / "execve").write_bytes(b"new")
+    assert [row["path"] for row in cluster.run_json("lost", "dismiss", "-r", "ridge:/")] == ["/exit"]
     assert cluster.run_json("lost", "list") == []
     cluster.run("fsck")
+
+
+def test_append_over_a_quota_blocks_no_read_and_no_maintenance(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(storage_count=3)
+    path = cluster.mount() / "job.log"
+    cluster.run("quota", "set", "ridge:/", "--bytes", "1M")
+    path.write_bytes(b"first line\n")
+    run_program("bash", "-c", 'printf "%2000000s" "" >> "$0"', path)
+
+    assert cluster.run_json("resync", "wait", path, exit_code=3)[0]["result"] != "ok"
+    assert path.read_bytes() == b"first line\n"
+    assert b"ridge:/job.log: failed-save: " in cluster.run("lost", "list").stdout
+    status = cluster.get_status()
+    assert (status["failed_save_file_count"], status["lost_file_count"]) == (1, 0)
+    assert b"1 files have a failed save" in cluster.run("resync", "wait", "--timeout", "60s").stdout
+    cluster.run("wait-to-stop", "storage-0", "--timeout", "60s")
+    cluster.run("server", "remove", "storage-2", "--timeout", "60s")
+
+    cluster.run("lost", "dismiss", path)
+    cluster.run("resync", "wait", path)
+    assert b"lost dismiss" in cluster.run("audit").stdout
+
+
+def test_write_in_a_tree_at_its_quota_returns_the_error(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(storage_count=2)
+    path = cluster.mount() / "job.log"
+    cluster.run("quota", "set", "ridge:/", "--bytes", "1M")
+    path.write_bytes(b"first\n")
+    path.with_name("output.nc").write_bytes(bytes(MIB - 16))
+    with contextlib.suppress(OSError), open_descriptor(path, os.O_WRONLY | os.O_APPEND) as descriptor:
+        assert os.write(descriptor, b"second\n") == 7
+        with expect_error(errno.EDQUOT):
+            os.write(descriptor, b"third\n")
+    assert path.read_bytes() == b"first\nsecond\n"
+    assert cluster.run_json("lost", "list") == []
+
+
+def test_write_on_a_full_cluster_returns_the_error(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster("--capacity", "8M", storage_count=1)
+    directory = cluster.mount()
+    with expect_error(errno.ENOSPC):
+        for index in range(100):
+            (directory / str(index)).write_bytes(bytes(MIB // 4))
+
+    def is_write_refused() -> bool:
+        descriptor = os.open(directory / "file", os.O_WRONLY | os.O_CREAT)
+        try:
+            os.write(descriptor, bytes(MIB // 2))
+            return False
+        except OSError as error:
+            return error.errno == errno.ENOSPC
+        finally:
+            with contextlib.suppress(OSError):
+                os.close(descriptor)
+
+    wait_until(is_write_refused, "the mount knows that the cluster is full")

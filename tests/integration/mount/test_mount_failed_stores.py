@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from harness import COMMAND_TIMEOUT_S, wait_until
-from known_issues import check_outcome, mark_known_issue
+from known_issues import check_outcome
 from mount_support import PYTHON, kill_mount, mount_in_foreground, run_program, start_python
 
 SCRIPT_PREFIX = """
@@ -29,6 +29,7 @@ except OSError:
     print(mapping[4096:4099].decode(), os.pread(descriptor, 3, 0).decode(), flush=True)
 print(mapping[:3].decode())
 """
+LOAD_SCRIPT = "print(mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)[0])"
 # SQLite stores the header of a commit into the mapping of this file, and ignores the result of its unlock.
 SQLITE_SCRIPT = """
 database = sqlite3.connect(sys.argv[1], isolation_level=None)
@@ -56,15 +57,28 @@ def run_script(source, path):
 
 @pytest.mark.parametrize("report, expected_exit_code, expected_output", [
     ("fcntl.lockf(descriptor, fcntl.LOCK_UN)", -signal.SIGBUS, "ooo ooo\n"),
-    ("os.close(os.dup(descriptor))", -signal.SIGBUS, "ooo ooo\n"),
     ("mapping.flush()", 0, "ooo ooo\nooo\n"),
-], ids=["unlock", "close", "msync"])
+], ids=["unlock", "msync"])
 def test_mapping_loses_its_stores_only_after_a_failed_msync(path, report, expected_exit_code,
                                                             expected_output):
     path.write_bytes(b"o" * 8192)
     result = run_script(STORE_SCRIPT.format(report=report), path)
     assert (result.returncode, result.stdout) == (expected_exit_code, expected_output)
-    assert run_script("print(mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)[0])", path).stdout == "111\n"
+    assert run_script(LOAD_SCRIPT, path).stdout == "111\n"
+
+
+def test_stores_that_only_close_reports_fail_reads_until_a_dismissal(shared_cluster, store_directory, path):
+    path.write_bytes(b"o" * 8192)
+    report = """with contextlib.suppress(OSError):
+        os.close(os.dup(descriptor))
+    print(mapping[4096:4099].decode(), flush=True)"""
+    result = run_script(STORE_SCRIPT.format(report=report), path)
+    assert (result.returncode, result.stdout) == (-signal.SIGBUS, "ooo\n")
+    wait_until(lambda: shared_cluster.get_layout(f"{store_directory}/file")["failed_save"] == "mapped-stores",
+               "the release has raised the flag")
+    assert run_script(LOAD_SCRIPT, path).returncode == -signal.SIGBUS
+    shared_cluster.run("lost", "dismiss", path)
+    assert run_script(LOAD_SCRIPT, path).stdout == "111\n"
 
 
 def test_saved_write_replaces_discarded_stores(path):
@@ -94,49 +108,25 @@ os._exit(0)
 QUERY_SCRIPT = "print(sqlite3.connect(sys.argv[1]).execute('select id from steps').fetchall())"
 
 
-@pytest.mark.parametrize("removes_lost_bytes", [
-    True, pytest.param(False, marks=mark_known_issue("SQLite's recovery reads the marks of unsaved bytes"))])
-def test_database_of_a_killed_writer_opens(shared_cluster, store_directory, path, removes_lost_bytes):
-    def list_lost_files():
-        return [file for file in shared_cluster.run_json("lost", "list", exit_code=None)
-                if file["path"].startswith(store_directory)]
+def list_flagged_names(cluster, directory):
+    return sorted(os.path.basename(file["path"]) for file in cluster.run_json("lost", "list")
+                  if file["path"].startswith(directory + "/"))
 
-    def truncate_lost_files():
-        for file in list_lost_files():
-            os.truncate(path.with_name(os.path.basename(file["path"])), file["ranges"][0][0])
 
+def test_database_of_a_killed_writer_opens(shared_cluster, store_directory, path):
     assert run_script(KILLED_WRITER_SCRIPT, path).returncode == 0
-    wait_until(lambda: len(list_lost_files()) == 2, "both files are marked")
-    if removes_lost_bytes:
-        truncate_lost_files()
-    output = run_script(QUERY_SCRIPT, path).stdout
-    truncate_lost_files()
-    check_outcome(output, "[(1,)]\n")
+    assert list_flagged_names(shared_cluster, store_directory) == ["file-shm", "file-wal"]
+    assert run_script(QUERY_SCRIPT, path).stdout == "[(1,)]\n"
 
 
-def test_exit_by_sigbus_reports_the_failed_saves(path):
+def test_exit_by_sigbus_keeps_the_saved_bytes_of_other_files(shared_cluster, store_directory, path):
     path.write_bytes(b"o" * 8192)
     report = """log_descriptor = os.open(sys.argv[1] + ".log", os.O_WRONLY | os.O_CREAT)
     exceed_quota(log_descriptor)
     fcntl.lockf(descriptor, fcntl.LOCK_UN)"""
     assert run_script(STORE_SCRIPT.format(report=report), path).returncode == -signal.SIGBUS
     assert path.with_suffix(".log").read_bytes() == b""
-
-
-def test_exit_by_sigbus_does_not_report_the_writes_of_another_process(shared_cluster, store_directory, path):
-    path.write_bytes(b"o" * 8192)
-    source = """
-log_descriptor = os.open(sys.argv[1] + ".log", os.O_WRONLY | os.O_CREAT)
-os.write(log_descriptor, b"parent")
-exceed_quota(log_descriptor)
-if os.fork() != 0:
-    os._exit(os.WTERMSIG(os.wait()[1]))
-os.write(log_descriptor, b"child")
-""" + STORE_SCRIPT.format(report="fcntl.lockf(descriptor, fcntl.LOCK_UN)")
-    assert run_script(source, path).returncode == signal.SIGBUS
-    lost_list = shared_cluster.run("lost", "list", exit_code=None).stdout.decode()
-    path.with_suffix(".log").unlink()
-    assert f"{store_directory}/file.log" in lost_list
+    assert list_flagged_names(shared_cluster, store_directory) == ["file.log"]
 
 
 # It waits for a line before the commit's unlock of the WAL write lock, which is byte 120 of the -shm file.

@@ -1,4 +1,4 @@
-"""Which calls report a failed save, and when its bytes are marked as lost instead."""
+"""Which calls report a failed save, and when its file is flagged instead."""
 
 import errno
 import os
@@ -9,7 +9,6 @@ from pathlib import Path
 
 import pytest
 from harness import COMMAND_TIMEOUT_S, Cluster, make_command, wait_until
-from known_issues import check_outcome, mark_known_issue
 from mount_support import (PYTHON, expect_error, is_mounted, mount_in_foreground, requires_root, run_program,
                            start_python, wait_for_blocked_request)
 
@@ -81,7 +80,7 @@ import ctypes
 # Unlike mapping.close(), this closes no descriptor first.
 assert ctypes.CDLL(None).munmap(ctypes.byref(ctypes.c_char.from_buffer(mapping)), ctypes.c_size_t(4096)) == 0
 exceed_quota()
-expect_failure(os.close, descriptor)
+expect_failure(os.fsync, descriptor)
 idle_process.communicate()
 os._exit(0)
 """
@@ -101,12 +100,13 @@ def run_writer(mount_point: Path, source: str) -> None:
     run_program(PYTHON, "-c", SCRIPT_PREFIX + source, mount_point / "limited/file")
 
 
-def wait_for_mark(cluster: Cluster) -> None:
-    wait_until(lambda: cluster.run_json("lost", "list", exit_code=None), "the file is lost", timeout_s=30)
+def wait_for_flag(cluster: Cluster, expected: str = "writes") -> None:
+    wait_until(lambda: cluster.get_layout("/limited/file").get("failed_save") == expected,
+               "the file is flagged", timeout_s=30)
 
 
 def unmount_and_read(cluster: Cluster, mount_point: Path, process: subprocess.Popen[bytes]) -> bytes:
-    """The mount sends all of its marks before it exits."""
+    """The mount sends all of its flags before it exits."""
     run_program("fusermount3", "-u", "-z", mount_point)
     process.wait(COMMAND_TIMEOUT_S)
     return cluster.read_file("/limited/file")
@@ -119,36 +119,22 @@ def test_reported_failure_keeps_the_saved_bytes(cluster: Cluster, mount_point: P
     assert unmount_and_read(cluster, mount_point, process) == OLD_CONTENTS
 
 
-def test_close_reports_a_failure_after_the_opening_thread_has_ended(cluster, mount_point):
+@pytest.mark.parametrize("source, is_flagged", [
+    ("expect_failure(os.fsync, descriptor); expect_failure(os.close, descriptor)", False),
+    ("import fcntl; expect_failure(fcntl.flock, descriptor, fcntl.LOCK_UN)", False),
+    ("expect_failure(os.pwritev, descriptor, [b'n'], 0, os.RWF_DSYNC)", False),
+    ("expect_failure(os.close, descriptor)", True),
+    ("os._exit(0)", True),
+], ids=["fsync", "unlock", "write", "close", "exit"])
+def test_close_does_not_count_as_a_report(cluster, mount_point, source, is_flagged):
     process = mount_in_foreground(cluster, mount_point)
-    run_program(PYTHON, "-c", SCRIPT_FUNCTIONS + """
-from concurrent.futures import ThreadPoolExecutor
-with ThreadPoolExecutor(1) as pool:
-    descriptor = pool.submit(os.open, sys.argv[1], os.O_WRONLY).result()
-while len(os.listdir("/proc/self/task")) > 1:
-    os.sched_yield()
-run_child(os.pwrite, descriptor, b"n" * 500_000, 0)
-expect_failure(os.close, descriptor)
-""", mount_point / "limited/file")
+    run_writer(mount_point, source)
     assert unmount_and_read(cluster, mount_point, process) == OLD_CONTENTS
-
-
-def test_close_with_the_owner_id_of_an_ended_writer_reports_nothing(cluster: Cluster) -> None:
-    """On one CPU, the kernel soon reuses the memory of a descriptor table."""
-    run_program(PYTHON, "-c", SCRIPT_FUNCTIONS + """
-os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
-descriptor = os.open(sys.argv[1], os.O_WRONLY)
-for _ in range(30):
-    run_child(os.write, descriptor, b"o")
-os.pwrite(descriptor, b"n" * 500_000, 0)
-for _ in range(30):
-    run_child(os.close, descriptor)
-""", cluster.mount() / "limited/file")
-    wait_for_mark(cluster)
+    assert len(cluster.run_json("lost", "list")) == is_flagged
 
 
 def run_uninspectable_writer(cluster: Cluster, mount_point: Path, source: str) -> bool:
-    """Returns true if the file is lost afterwards."""
+    """Returns true if the file is flagged afterwards."""
     cluster.mount().joinpath("limited/file").chmod(0o666)
     command = ["setpriv", "--bounding-set=-sys_ptrace", *make_command("mount", "--foreground", mount_point)]
     process = subprocess.Popen(command, env=cluster.environment)
@@ -161,25 +147,23 @@ def run_uninspectable_writer(cluster: Cluster, mount_point: Path, source: str) -
         process.wait(COMMAND_TIMEOUT_S)
     finally:
         process.kill()
+    assert cluster.read_file("/limited/file") == OLD_CONTENTS
     return bool(cluster.run_json("lost", "list", exit_code=None))
 
 
 @requires_root
-def test_dup2_of_an_uninspectable_caller_marks_the_failure(cluster: Cluster, mount_point: Path) -> None:
+def test_dup2_of_an_uninspectable_caller_flags_the_failure(cluster: Cluster, mount_point: Path) -> None:
     assert run_uninspectable_writer(cluster, mount_point, "os.dup2(1, descriptor)")
 
 
 @requires_root
-def test_uninspectable_parent_reports_after_its_child_exits(cluster: Cluster, mount_point: Path) -> None:
-    source = "run_child(os.write, descriptor, b'n'); expect_failure(os.fsync, descriptor)"
-    assert not run_uninspectable_writer(cluster, mount_point, source)
+def test_fsync_of_an_uninspectable_caller_sets_no_flag(cluster: Cluster, mount_point: Path) -> None:
+    assert not run_uninspectable_writer(cluster, mount_point, "expect_failure(os.fsync, descriptor)")
 
 
-@mark_known_issue("the close of an uninspectable caller does not count as a report")
 @requires_root
 def test_close_of_an_uninspectable_caller_keeps_the_saved_bytes(cluster: Cluster, mount_point: Path) -> None:
-    source = "expect_failure(os.close, descriptor)"
-    check_outcome(run_uninspectable_writer(cluster, mount_point, source), False)
+    assert run_uninspectable_writer(cluster, mount_point, "expect_failure(os.close, descriptor)")
 
 
 def test_close_after_a_copy_to_an_inherited_descriptor_reports(cluster: Cluster, mount_point: Path) -> None:
@@ -206,7 +190,7 @@ os._exit(os.wait()[1] != 0)
     pytest.param(False, UNMAPPING_SCRIPT, id="munmap"),
     pytest.param(True, UNMAPPING_SCRIPT, id="munmap of a page that the idle process read"),
 ])
-def test_idle_mapping_does_not_mark_a_reported_failure(cluster: Cluster, mount_point: Path, source: str,
+def test_idle_mapping_does_not_flag_a_reported_failure(cluster: Cluster, mount_point: Path, source: str,
                                                        does_idle_process_read: bool) -> None:
     process = mount_in_foreground(cluster, mount_point)
     run_program(PYTHON, "-c", MAPPING_SCRIPT_PREFIX + source, mount_point / "limited/file",
@@ -228,27 +212,19 @@ def test_close_without_a_mapping_does_not_report_the_failure_of_a_store(cluster:
         finally:
             os.close(descriptor)
 
-    def is_first_page_marked() -> bool:
-        try:
-            with open(other_path, "rb", buffering=0) as file:
-                file.read(3)
-        except OSError as error:
-            return error.errno == errno.EIO
-        return False
-
-    wait_for_mark(cluster)
-    wait_until(is_first_page_marked, "the first page is lost")
+    wait_for_flag(cluster, "mapped-stores")
+    with expect_error(errno.EIO):
+        other_path.read_bytes()
 
 
 def test_close_of_a_child_does_not_report_the_failure_of_its_parent(cluster: Cluster) -> None:
     first, second = cluster.mount(), cluster.mount()
     run_writer(first, "run_child(os.close, descriptor); os._exit(0)")
-    wait_for_mark(cluster)
-    with expect_error(errno.EIO):
-        (second / "limited/file").read_bytes()
+    wait_for_flag(cluster)
+    assert (second / "limited/file").read_bytes() == OLD_CONTENTS
 
 
-def test_failure_is_marked_if_the_process_is_killed_in_fsync(cluster: Cluster) -> None:
+def test_failure_is_flagged_if_the_process_is_killed_in_fsync(cluster: Cluster) -> None:
     path = cluster.mount() / "limited/file"
     cluster.run_local("pause", "storage-0", "storage-1")
     with start_python(SCRIPT_PREFIX + "print('written'); os.fsync(descriptor)", path) as writer:
@@ -258,7 +234,7 @@ def test_failure_is_marked_if_the_process_is_killed_in_fsync(cluster: Cluster) -
         writer.terminate()
         wait_until(lambda: Path(f"/proc/{writer.pid}/cmdline").read_bytes() == b"", "the writer exits")
         cluster.run_local("resume", "storage-0", "storage-1")
-    wait_for_mark(cluster)
+    wait_for_flag(cluster)
 
 
 def test_immediate_save_succeeds_beside_lost_bytes(start_cluster: Callable[..., Cluster]) -> None:
@@ -278,8 +254,8 @@ def test_immediate_save_succeeds_beside_lost_bytes(start_cluster: Callable[..., 
 def test_file_name_stays_on_one_line_of_the_log(cluster: Cluster, tmp_path: Path) -> None:
     log_path = tmp_path / "log"
     mount_point = cluster.mount("--log-file", log_path)
-    run_writer(mount_point, "os._exit(0)")
-    wait_for_mark(cluster)
+    cluster.run_local("kill", "storage-0", "storage-1")
+    cluster.run("server", "fail", "storage-0", "storage-1")
     path = (mount_point / "limited/file").rename(mount_point / "limited/a\nforged\x1b[31m")
 
     def is_read_logged() -> bool:
@@ -306,27 +282,30 @@ def test_user_key_saves_an_open_file_after_it_loses_permission(cluster: Cluster,
     assert owner_path.read_bytes() == OLD_CONTENTS + b"new"
 
 
-@pytest.mark.parametrize("restarts_leader, unsaved_offset", [(False, None), (True, None), (True, 51)])
-def test_late_mark_keeps_the_size(cluster: Cluster, restarts_leader: bool, unsaved_offset) -> None:
+@pytest.mark.parametrize("restarts_leader", [False, True])
+def test_late_flag_keeps_the_saves_of_another_mount(cluster: Cluster, restarts_leader: bool) -> None:
     first, second = (cluster.mount() / "limited/file" for _ in range(2))
-    with start_python(SCRIPT_PREFIX + "wait_for_failure(); print('failed'); input()", first) as writer:
+    # Reads of the discarded bytes fail.
+    source = """
+try:
+    while os.pread(descriptor, 1, 0):
+        pass
+except OSError:
+    print("failed")
+input()
+"""
+    with start_python(SCRIPT_PREFIX + source, first) as writer:
         assert writer.stdout.readline() == "failed\n"
         os.truncate(second, 100)
         with open(second, "r+b", buffering=0) as file:
-            for offset in [*range(0, 100, 2), *range(1, 100, 2)]:
-                if offset != unsaved_offset:
-                    os.pwrite(file.fileno(), b"s", offset)
-                    os.fsync(file)
+            for offset in range(0, 100, 2):
+                os.pwrite(file.fileno(), b"s", offset)
+                os.fsync(file)
         os.truncate(second, 110)
         for name in cluster.list_nodes():
             if restarts_leader and name.startswith("meta"):
                 cluster.run_local("kill", name)
                 cluster.run_local("start", name)
         writer.communicate("\n")
-    assert second.stat().st_size == 110
-    if unsaved_offset is not None:
-        with expect_error(errno.EIO):
-            second.read_bytes()
-        with open(second, "r+b", buffering=0) as file:
-            os.pwrite(file.fileno(), b"s", unsaved_offset)
-    assert second.read_bytes() == b"s" * 100 + bytes(10)
+    wait_for_flag(cluster)
+    assert second.read_bytes() == b"so" * 50 + bytes(10)

@@ -130,8 +130,8 @@ def test_failed_save_does_not_extend_a_file_past_the_quota(start_cluster) -> Non
     cluster.run("quota", "set", "ridge:/", "--bytes", LIMIT_BYTES)
     source = "import os, sys; os.pwrite(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), b'x', 100 << 20)"
     run_program(PYTHON, "-c", source, path)
-    wait_until(lambda: cluster.run_json("lost", "list", exit_code=None), "the file is lost")
-    assert path.stat().st_size == 1
+    wait_until(lambda: cluster.run_json("lost", "list", exit_code=None), "the file is flagged")
+    assert path.stat().st_size == 0
 
 
 def test_renaming_an_uncharged_link_needs_no_quota(tree: Path) -> None:

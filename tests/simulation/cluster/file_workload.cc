@@ -187,10 +187,7 @@ Task<Status> check_immediate_sync(Client& client, SharedFile& file) {
   RIDGE_CO_ASSIGN(const InodeReply reply,
                   co_await client.get_namespace().lookup({}, file.link.directory_id, file.link.name,
                                                          {.access = kReadAccess}));
-  // The mark of a failed save has no bytes to copy.
-  const bool may_have_mark = get_hooks().abandoned_inode_ids.contains(reply.attributes.inode_id) &&
-                             get_hooks().counters.contains("branch: failed save marked as lost");
-  if (file.immediate_tolerance > 0 && !may_have_mark)
+  if (file.immediate_tolerance > 0)
     EXPECT_FALSE(has_stale_mirror(reply.layout.value()))
         << "exposed immediate file: " << file.model.get_path();
   co_return {};

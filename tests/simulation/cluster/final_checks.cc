@@ -73,8 +73,22 @@ class FinalChecker {
       unplaceable_file_count_ = result.unplaceable_file_count;
     }
     lost_files_.clear();
-    CO_ASSERT_OK(co_await list_lost_files(client_.get_namespace(), connection_,
-                                          [&](const LostFile& file) { lost_files_[file.inode_id] = file; }));
+    const auto add_file = [&](const LostFile& file) {
+      (file.state == LostState::kFailedSave ? flagged_files_ : lost_files_)[file.inode_id] = file;
+    };
+    CO_ASSERT_OK(co_await list_lost_files(client_.get_namespace(), connection_, add_file));
+  }
+
+  // A flag changes no bytes, so after its dismissal the file must pass all other checks.
+  Task<> dismiss_failed_saves() {
+    for (const auto& [inode_id, file] : std::exchange(flagged_files_, {})) {
+      increment_counter("check: flagged file");
+      // A split-off file has the flag of its source.
+      EXPECT_TRUE(get_hooks().abandoned_inode_ids.contains(inode_id) ||
+                  file.path.find("/split-") != std::string::npos)
+          << "false flag: " << file.path;
+      EXPECT_OK(co_await admin_.dismiss_failed_save(inode_id));
+    }
   }
 
   Task<> check_losses() {
@@ -82,10 +96,6 @@ class FinalChecker {
     increment_counter("check: lost file", lost_files_.size());
     for (const auto& [inode_id, file] : lost_files_) {
       spdlog::info("{} (inode {}) is lost: {}", file.path, inode_id, file.reason);
-      // Its only lost bytes are those of a save that was never acknowledged.
-      if (get_hooks().abandoned_inode_ids.contains(inode_id) &&
-          file.reason.ends_with(", and their writer failed to save them"))
-        continue;
       EXPECT_GT(damaged_count, 0) << "data loss without damage: " << file.path << ": " << file.reason;
       for (const SharedFile& shared_file : run_.files.get_files()) {
         if (shared_file.model.get_path() == file.path && shared_file.immediate_tolerance > 0)
@@ -107,6 +117,7 @@ class FinalChecker {
   }
 
   Task<> check_workloads() {
+    co_await dismiss_failed_saves();
     std::set<InodeId> lost_inode_ids;
     for (const auto& [inode_id, file] : lost_files_) lost_inode_ids.insert(inode_id);
     for (Workload* workload : run_.workloads) co_await workload->check_files(client_, lost_inode_ids);
@@ -231,6 +242,7 @@ class FinalChecker {
   FileAdmin admin_{client_.get_shard_caller(), {}};
   uint64_t unplaceable_file_count_ = 0;
   std::map<InodeId, LostFile> lost_files_;
+  std::map<InodeId, LostFile> flagged_files_;
   std::map<std::string, uint32_t> fault_tolerances_;  // Of every regular file, by path.
 };
 

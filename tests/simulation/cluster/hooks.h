@@ -25,7 +25,7 @@ struct SimulationHooks {
   Condition branch_reached;
   std::string_view last_branch_name;
   std::string last_branch_host_name;
-  // The files that may have the mark of a failed save in the present run. See WriteTracker.
+  // The files that may have the flag of a failed save in the present run. See WriteTracker.
   std::set<InodeId> abandoned_inode_ids;
 };
 

@@ -7,7 +7,7 @@
 namespace ridge {
 namespace {
 
-// Longer than a save and two attempts to mark its failure take.
+// Longer than a save and two attempts to flag its failure take.
 constexpr Duration kOutcomeTimeout = 4min;
 
 class UnsyncedWorkload final : public Workload {
@@ -38,14 +38,22 @@ class UnsyncedWorkload final : public Workload {
   }
 
   Task<> check_files(Client& client, const std::set<InodeId>& lost_inode_ids) override {
-    for (const auto& [inode_id, link] : changed_files_) {
+    for (const auto& [inode_id, link, expected] : changed_files_) {
       if (lost_inode_ids.contains(inode_id)) continue;
       const Result<FileContents> contents = co_await client.get_file({}, link);
-      EXPECT_TRUE(contents && contents->data.to_string().ends_with("new")) << "hidden loss: " << link.name;
+      EXPECT_TRUE(contents && expected.contains(contents->data.to_string())) << "hidden loss: " << link.name;
     }
   }
 
  private:
+  struct ChangedFile {
+    InodeId inode_id{};
+    Link link;
+    std::set<std::string> expected_contents;
+  };
+
+  static WriteSource draw_source() { return draw_boolean(0.5) ? WriteSource::kCall : WriteSource::kMapping; }
+
   Task<Status> create_and_change_file(Client& client) {
     const Link link{directory_id_, std::to_string(++file_count_)};
     RIDGE_CO_ASSIGN(const Attributes initial, co_await client.put_file({}, link, Bytes::copy_from("old")));
@@ -68,61 +76,79 @@ class UnsyncedWorkload final : public Workload {
 
   // A put is not fenced, so it stands for the next owner of the lock.
   Task<Status> write_after_lock_loss(Client& client, const Link& link, InodeId inode_id) {
-    RIDGE_CO_ASSIGN(std::optional<OpenFile> file, co_await client.open_file({}, inode_id, O_WRONLY));
+    RIDGE_CO_ASSIGN(std::optional<OpenFile> file, co_await client.open_file({}, inode_id, O_RDWR));
     const FileLock lock{.mode = LockMode::kExclusive};
     RIDGE_CO_TRY(co_await client.get_namespace().set_lock({}, inode_id, lock));
-    // Otherwise the put would be a truncation, which supersedes the write.
-    RIDGE_CO_TRY(co_await file->truncate(0));
     co_await outlast_session(session_timeout_);
     const Status status = co_await client.get_namespace().set_lock({}, inode_id, lock);
     if (!status.has_error_code(ErrorCode::kIo)) co_return status;
-    // While another session has the file open, the put enters the save log, which a later leader reads.
-    ShardCaller other_caller(client.get_shard_caller().get_connection());
-    NamespaceClient other_names(other_caller);
-    const bool is_shared = draw_boolean(0.5);
-    if (is_shared) {
-      RIDGE_CO_TRY(
-          co_await other_names.get_inode({}, inode_id, {.access = kReadAccess, .should_keep_open = true}));
-    }
     RIDGE_CO_ASSIGN(const Attributes saved, co_await client.put_file({}, link, Bytes::copy_from("next")));
-    co_await other_caller.close();
-    if (is_shared) co_await separate_meta_nodes();
     get_hooks().abandoned_inode_ids.insert(inode_id);
-    RIDGE_CO_TRY(co_await file->write(saved.size - 1, Bytes::copy_from("new")));
+    RIDGE_CO_TRY(co_await file->write(saved.size - 1, Bytes::copy_from("new"), draw_source()));
+    co_await file->flush();
+    // After kIo the writer has learned the file's generation, unless that request timed out.
+    const bool knows_generation = file->get_committed_attributes().data_generation == saved.data_generation;
+    if (draw_boolean(0.3)) co_await separate_meta_nodes();
+    if (knows_generation && draw_boolean(0.5))
+      co_return co_await replace_before_flag(client, link, std::move(*file));
+    const bool is_refused = (co_await file->sync_without_report()).has_error_code(ErrorCode::kIo);
     file.reset();
-    co_await wait_for_outcome(client, link, saved);
-    RIDGE_CO_ASSIGN(const InodeReply reply, co_await client.get_namespace().get_inode(
-                                                {}, inode_id, {.access = kReadAccess, .chunk_limit = 1}));
-    for (const Layer& layer : get_current_copy(reply.chunks.at(0)).layers) {
-      EXPECT_FALSE(layer.units.front() == kUnsavedBlob && layer.ranges.front().begin < saved.size)
-          << "data loss: the next lock owner's bytes of " << link.name << " are marked as lost";
-    }
+    const FailedSave failed_save = co_await wait_for_outcome(client, link, saved, "next", "next");
+    EXPECT_FALSE(is_refused && knows_generation && failed_save == FailedSave::kMappedStores)
+        << "data loss: the next lock owner's bytes of " << link.name << " are unreadable";
+    co_return {};
+  }
+
+  // `file` has an unreported failure.
+  static Task<Status> replace_before_flag(Client& client, const Link& link, OpenFile file) {
+    RIDGE_CO_TRY(co_await client.put_file({}, link, Bytes::copy_from("last")));
+    co_await file.flush_or_flag();
+    RIDGE_CO_ASSIGN(const FileLayout layout, co_await fetch_layout(client, file.get_inode_id()));
+    EXPECT_EQ(layout.failed_save, FailedSave::kNone) << "false flag: the new contents of " << link.name;
     co_return {};
   }
 
   Task<Status> write_and_drop_handle(Client& client, const Link& link, const Attributes& initial) {
+    const bool is_append = draw_boolean(0.3);
+    const WriteSource source = is_append ? WriteSource::kCall : draw_source();
     {
-      RIDGE_CO_ASSIGN(OpenFile file, co_await client.open_file({}, initial.inode_id, O_WRONLY));
+      RIDGE_CO_ASSIGN(OpenFile file, co_await client.open_file({}, initial.inode_id, O_RDWR));
       get_hooks().abandoned_inode_ids.insert(initial.inode_id);
       const Bytes data = Bytes::copy_from("new");
-      RIDGE_CO_TRY(co_await (draw_boolean(0.5) ? file.write(0, data) : file.append(data)));
+      RIDGE_CO_TRY(co_await (is_append ? file.append(data) : file.write(0, data, source)));
     }
-    co_await wait_for_outcome(client, link, initial);
+    const FailedSave failed_save =
+        co_await wait_for_outcome(client, link, initial, "old", is_append ? "oldnew" : "new");
+    if (failed_save != FailedSave::kMappedStores) co_return {};
+    EXPECT_EQ(source, WriteSource::kMapping) << "a failed write made " << link.name << " unreadable";
+    EXPECT_FALSE(co_await client.get_file({}, link)) << "hidden loss: the stores into " << link.name;
     co_return {};
   }
 
-  // The save and the mark of its failure both start a generation.
-  Task<> wait_for_outcome(Client& client, const Link& link, const Attributes& initial) {
+  static Task<Result<FileLayout>> fetch_layout(Client& client, InodeId inode_id) {
+    RIDGE_CO_ASSIGN(InodeReply reply,
+                    co_await client.get_namespace().get_inode({}, inode_id, {.access = kReadAccess}));
+    co_return std::move(reply.layout.value());
+  }
+
+  // Returns the file's flag, once it has one or has a later generation than `initial`.
+  Task<FailedSave> wait_for_outcome(Client& client, const Link& link, const Attributes& initial,
+                                    std::string old_contents, std::string new_contents) {
     Backoff backoff(10ms, 1s);
     const auto get_true_time = [] { return get_simulator().get_scheduler().get_time(); };
     for (const auto deadline = get_true_time() + kOutcomeTimeout; get_true_time() < deadline;) {
       co_await backoff.wait();
-      const Result<InodeReply> reply = co_await client.get_namespace().get_inode({}, initial.inode_id);
-      if (!reply || reply->attributes.data_generation == initial.data_generation) continue;
-      changed_files_.emplace_back(initial.inode_id, link);
-      co_return;
+      const Result<FileLayout> layout = co_await fetch_layout(client, initial.inode_id);
+      if (!layout) continue;
+      const bool is_saved = layout->data_generation != initial.data_generation;
+      if (!is_saved && layout->failed_save == FailedSave::kNone) continue;
+      // A commit that has timed out can still take effect.
+      changed_files_.push_back(
+          {initial.inode_id, link, {is_saved ? new_contents : old_contents, new_contents}});
+      co_return layout->failed_save;
     }
-    ADD_FAILURE() << "hidden loss: a write to " << link.name << " is neither saved nor marked as lost";
+    ADD_FAILURE() << "hidden loss: a write to " << link.name << " is neither saved nor flagged";
+    co_return FailedSave::kNone;
   }
 
   Policy policy_;
@@ -132,7 +158,7 @@ class UnsyncedWorkload final : public Workload {
   double lock_loss_probability_ = draw_value({0.0, 0.0, 0.1});
   InodeId directory_id_{};
   uint64_t file_count_ = 0;
-  std::vector<std::pair<InodeId, Link>> changed_files_;
+  std::vector<ChangedFile> changed_files_;
 };
 
 }  // namespace

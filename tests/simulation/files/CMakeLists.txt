@@ -5,9 +5,3 @@ add_test(NAME known_issue_enospc_beside_slow_disk
                  --gtest_filter=FullCluster.DISABLED_WritersWaitForRebalancingToAVerySlowDisk)
 set_tests_properties(known_issue_enospc_beside_slow_disk PROPERTIES
                      PASS_REGULAR_EXPRESSION "ENOSPC beside free space")
-
-add_test(NAME known_issue_idle_handle_after_loss
-         COMMAND files_test --gtest_also_run_disabled_tests
-                 --gtest_filter=InterruptedUpload.DISABLED_IdleMappingIgnoresTheLossOfSyncedStores)
-set_tests_properties(known_issue_idle_handle_after_loss PROPERTIES
-                     PASS_REGULAR_EXPRESSION "the sync of an idle handle failed")

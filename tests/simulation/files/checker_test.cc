@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/checksum.h"
+#include "meta/files/failed_save_service.h"
 #include "meta/files/file_edit.h"
 #include "meta/files/shard_checker.h"
 #include "protocol/storage_messages.h"
@@ -157,6 +158,23 @@ SIMULATION_TEST_F(Checker, FindsEachMissingAndEachStrayKey) {
     store.values[key] = value;
     expect_violation(co_await find_violations(), text);
   }
+}
+
+SIMULATION_TEST_F(Checker, SaveLogOfFormatVersion4IsErasedInSteps) {
+  co_await start_cluster();
+  co_await store_file();
+  Shard shard(store, get_connection(), {}, {});
+  FileState state(shard, store, {});
+  const auto expected_values = store.values;
+  for (uint64_t index = 0; index < 2000; ++index) {
+    store.put(make_key(FileKey::kLoggedSave, kFileId, index), "ranges");
+    store.put(make_key(FileKey::kSavePosition, index), "key");
+  }
+  store.put(make_key(FileKey::kSaveLogBounds), "bounds");
+  const FailedSaveService service(state);
+  co_await sleep_for(1s);
+  EXPECT_TRUE(store.values == expected_values);
+  EXPECT_LT(store.max_scanned_key_count, 2000);
 }
 
 }  // namespace

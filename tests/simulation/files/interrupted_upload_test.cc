@@ -169,17 +169,23 @@ SIMULATION_TEST_F(InterruptedUpload, SyncFailsUntilItsLostBytesAreWrittenAgain) 
   }
 }
 
-SIMULATION_TEST_F(InterruptedUpload, DISABLED_IdleMappingIgnoresTheLossOfSyncedStores) {
+SIMULATION_TEST_F(InterruptedUpload, IdleMappingIgnoresTheLossOfSyncedStores) {
   co_await start_cluster();
   file = co_await put_file("file", 0, kOneMirror);
   CO_ASSERT_ASSIGN(OpenFile idle_handle, co_await client->open_file({}, file.name, O_RDWR));
-  idle_handle.record_mapping();
   CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, file.name, O_RDWR));
   CO_ASSERT_OK(co_await handle.write(0, Bytes::copy_from("store"), WriteSource::kMapping));
   CO_ASSERT_OK(co_await handle.sync());
   co_await destroy_server(co_await get_server(file, 1));
   co_await sleep_for(10s);
   EXPECT_TRUE(co_await idle_handle.sync()) << "the sync of an idle handle failed";
+
+  // The kernel may write the stores of its mapping back through the other handle.
+  CO_ASSERT_OK(co_await handle.write(0, Bytes::copy_from("again"), WriteSource::kMapping));
+  co_await sleep_for(1min);
+  co_await destroy_server(co_await get_server(file, 1));
+  co_await sleep_for(10s);
+  EXPECT_ERROR(co_await idle_handle.sync(), ErrorCode::kDataUnavailable);
 }
 
 SIMULATION_TEST_F(InterruptedUpload, PutDoesNotRelyOnParityThatTheExistingFileDiscards) {

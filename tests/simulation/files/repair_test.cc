@@ -81,7 +81,7 @@ SIMULATION_TEST_F(Repair, TheOnlyFreshCopyIsReportedAndReturnsWithItsServer) {
     const std::vector<LostFile> lost_files = co_await list_lost_files();
     CO_ASSERT_EQ(lost_files.size(), 1U);
     EXPECT_EQ(lost_files[0].path, "/file");
-    EXPECT_EQ(lost_files[0].is_lost, is_lost);
+    EXPECT_EQ(lost_files[0].state, is_lost ? LostState::kLost : LostState::kUnavailable);
     EXPECT_EQ(lost_files[0].ranges, (RangeList{{0, 5000}}));
     EXPECT_THAT(lost_files[0].reason, testing::HasSubstr(server));
     EXPECT_ERROR(co_await read_file(file.name), ErrorCode::kDataUnavailable);

@@ -13,6 +13,7 @@
 #include "client/client.h"
 #include "cluster/operator_command.h"
 #include "protocol/change_log.h"
+#include "protocol/failed_save_messages.h"
 #include "replica/write_list.h"
 #include "support/restored_cluster.h"
 #include "support/seeds.h"
@@ -44,6 +45,30 @@ SIMULATION_TEST_F(RestoreTest, ReportsFilesWhoseContentsAreGone) {
   EXPECT_EQ(co_await read_file("/created"), describe_error(ErrorCode::kNotFound));
   EXPECT_EQ(co_await read_file("/overwritten"), describe_error(ErrorCode::kDataUnavailable));
   EXPECT_THAT(co_await list_lost_paths(), testing::UnorderedElementsAre("/overwritten", "/deleted"));
+}
+
+SIMULATION_TEST_F(RestoreTest, KeepsTheLatestFlagsOfFailedSaves) {
+  co_await start_cluster();
+  const auto flag_file = [&](const Attributes& file) {
+    return client->get_shard_caller().call_mutation(
+        get_shard_id(file.inode_id),
+        FlagFailedSaveRequest{.inode_id = file.inode_id, .failed_save = FailedSave::kMappedStores});
+  };
+  CO_ASSERT_ASSIGN(const Attributes early, co_await put_file("/early", "early"));
+  CO_ASSERT_ASSIGN(const Attributes late, co_await put_file("/late", "late"));
+  CO_ASSERT_ASSIGN(const Attributes dismissed, co_await put_file("/dismissed", "dismissed"));
+  CO_ASSERT_OK(co_await flag_file(early));
+  CO_ASSERT_OK(co_await flag_file(dismissed));
+  co_await back_up("/backups/1");
+  CO_ASSERT_OK(co_await flag_file(late));
+  CO_ASSERT_OK(co_await FileAdmin(client->get_shard_caller(), {}).dismiss_failed_save(dismissed.inode_id));
+  co_await sleep_for(30s);
+
+  co_await restore({"/backups/1"});
+  EXPECT_THAT(co_await list_lost_paths(), testing::UnorderedElementsAre("/early", "/late"));
+  EXPECT_EQ(co_await read_file("/late"), describe_error(ErrorCode::kIo));
+  EXPECT_EQ(co_await read_file("/dismissed"), "dismissed");
+  co_await expect_consistency();
 }
 
 SIMULATION_TEST_F(RestoreTest, ChangeLogNamesWhatEachRestoreTookBack) {

@@ -1,4 +1,5 @@
 #include "admin/cluster_admin.h"
+#include "admin/file_admin.h"
 #include "unit/client/client_fixture.h"
 
 namespace ridge {
@@ -34,41 +35,37 @@ class FailedSave : public ClientFixture {
     co_return co_await end_session(file);
   }
 
-  // The file has 100 bytes. The next lock owner saves every second one from offset 10 on.
-  Task<Status> fail_after_scattered_saves(uint64_t offset) {
-    RIDGE_CO_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
-    RIDGE_CO_TRY(co_await client->put_file(root_user, "/a", to_chain(std::string(100, 'o'))));
-    RIDGE_CO_TRY(co_await take_and_lose_lock(*file));
-    RIDGE_CO_ASSIGN(OpenFile successor, co_await other_client->open_file(root_user, "/a", O_RDWR));
-    for (uint64_t saved_offset = 10; saved_offset < 100; saved_offset += 2) {
-      RIDGE_CO_TRY(co_await successor.write(saved_offset, to_chain("n")));
-      RIDGE_CO_TRY(co_await successor.sync());
-    }
-    RIDGE_CO_TRY(co_await wait_until_protected());
-    RIDGE_CO_TRY(co_await file->write(offset, to_chain("x")));
-    file.reset();
-    co_await sleep_for(1s);
-    co_return {};
-  }
+  Task<Result<OpenFile>> open_second_handle() { return client->open_file(root_user, "/a", O_RDWR); }
 
-  Task<std::vector<std::string>> list_lost_ranges() {
+  // Returns the path and the unreadable ranges of each flagged file.
+  Task<std::vector<std::string>> list_flagged_files() {
+    co_await sleep_for(1s);
     std::vector<std::string> lines;
-    EXPECT_OK(co_await list_lost_files(other_client->get_namespace(), cluster.get_connection(),
-                                       [&](const LostFile& file) {
-                                         EXPECT_TRUE(file.is_lost);
-                                         lines.push_back(file.path + " " + format_ranges(file.ranges));
-                                       }));
+    const auto add_line = [&](const LostFile& file) {
+      EXPECT_EQ(file.state, LostState::kFailedSave);
+      lines.push_back(file.ranges.empty() ? file.path : file.path + " " + format_ranges(file.ranges));
+    };
+    EXPECT_OK(co_await list_lost_files(other_client->get_namespace(), cluster.get_connection(), add_line));
+    const ShardStatus status = *co_await get_file_status(cluster.get_connection());
+    EXPECT_EQ(status.counts.failed_save_file_count, lines.size());
+    EXPECT_EQ(status.counts.lost_file_count, 0);
     co_return lines;
   }
 
-  Task<Result<FileContents>> read_range(ByteRange range) {
-    return other_client->get_file(root_user, "/a", range);
+  Task<Result<FileContents>> read_file() { return other_client->get_file(root_user, "/a"); }
+
+  Task<Result<InodeId>> flag_file(WriteSource source) {
+    RIDGE_CO_ASSIGN(OpenFile file, co_await start_and_open());
+    RIDGE_CO_TRY(co_await file.write(2, to_chain("xx"), source));
+    co_await run_storage_outage();
+    co_return file.get_inode_id();
   }
 };
 
-SIMULATION_TEST_F(FailedSave, IsMarkedAsLostIfItsHandleNeverReportsIt) {
+SIMULATION_TEST_F(FailedSave, FlagsTheFileAndChangesNothingElse) {
   CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
-  CO_ASSERT_ASSIGN(OpenFile other_handle, co_await client->open_file(root_user, "/a", O_RDWR));
+  const Attributes initial = file->get_committed_attributes();
+  CO_ASSERT_ASSIGN(OpenFile other_handle, co_await open_second_handle());
   CO_ASSERT_OK(co_await file->write(2, to_chain("xx")));
   CO_ASSERT_OK(co_await file->write(kChunkSize - 1, to_chain("xx")));
   CO_ASSERT_OK(co_await file->append(to_chain("x")));
@@ -76,23 +73,25 @@ SIMULATION_TEST_F(FailedSave, IsMarkedAsLostIfItsHandleNeverReportsIt) {
   EXPECT_ERROR(co_await other_handle.read(3, 1), ErrorCode::kIo);
   EXPECT_FALSE(co_await other_handle.close());
   file.reset();
-  co_await sleep_for(1s);
 
-  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [2, 4), [8388607, 8388610)"));
-  EXPECT_ERROR(co_await read_range({3, 4}), ErrorCode::kDataUnavailable);
-  EXPECT_ERROR(co_await read_range({kChunkSize, kChunkSize + 1}), ErrorCode::kDataUnavailable);
-  EXPECT_TRUE(has_bytes(co_await read_range({4, 10}), "456789"));
-  EXPECT_FALSE(co_await wait_until_protected());
+  EXPECT_THAT(co_await list_flagged_files(), ElementsAre("/a"));
+  CO_ASSERT_ASSIGN(const FileContents contents, co_await read_file());
+  EXPECT_EQ(contents.data.to_string(), "0123456789");
+  EXPECT_EQ(contents.attributes.data_generation, initial.data_generation);
+  EXPECT_EQ(contents.attributes.modification_time, initial.modification_time);
+  FileAdmin admin(other_client->get_shard_caller(), root_user);
+  EXPECT_EQ(*co_await admin.wait_for_resync(initial.inode_id), WaitOutcome::kFailedSave);
+  EXPECT_ERROR(co_await admin.restore_file(initial.inode_id), ErrorCode::kRefused);
+  EXPECT_OK(co_await wait_until_protected());
   EXPECT_OK(co_await check_consistency());
   EXPECT_FALSE(co_await client->close());
 
-  CO_ASSERT_OK(co_await other_client->put_file(root_user, "/a", to_chain("new")));
-  EXPECT_OK(co_await wait_until_protected());
-  EXPECT_THAT(co_await list_lost_ranges(), IsEmpty());
+  CO_ASSERT_OK(co_await other_client->put_file(root_user, "/a", to_chain("new contents")));
+  EXPECT_THAT(co_await list_flagged_files(), IsEmpty());
   EXPECT_OK(co_await check_consistency());
 }
 
-SIMULATION_TEST_F(FailedSave, LeavesTheOldBytesIfItIsReported) {
+SIMULATION_TEST_F(FailedSave, SetsNoFlagIfItIsReported) {
   CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
   CO_ASSERT_OK(co_await file->write(2, to_chain("xx")));
   co_await run_storage_outage();
@@ -100,56 +99,73 @@ SIMULATION_TEST_F(FailedSave, LeavesTheOldBytesIfItIsReported) {
   EXPECT_OK(co_await file->truncate(5));
   file.reset();
   EXPECT_OK(co_await client->close());
-  EXPECT_TRUE(has_bytes(co_await read_range(kWholeFile), "01234"));
+  EXPECT_TRUE(has_bytes(co_await read_file(), "01234"));
+  EXPECT_THAT(co_await list_flagged_files(), IsEmpty());
 }
 
-SIMULATION_TEST_F(FailedSave, MarksOnlyTheBytesOfTheHandleThatDidNotReportIt) {
+SIMULATION_TEST_F(FailedSave, NeedsAReportFromEachHandleThatWrote) {
   CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
-  CO_ASSERT_ASSIGN(OpenFile other_handle, co_await client->open_file(root_user, "/a", O_RDWR));
+  CO_ASSERT_ASSIGN(OpenFile other_handle, co_await open_second_handle());
   CO_ASSERT_OK(co_await file->write(2, to_chain("xx")));
   CO_ASSERT_OK(co_await other_handle.write(4, to_chain("yy")));
-  CO_ASSERT_OK(co_await file->write(8, to_chain("x")));
   co_await run_storage_outage();
-  file.reset();
   EXPECT_FALSE(co_await other_handle.close());
-  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [2, 4), [8, 9)"));
-  EXPECT_TRUE(has_bytes(co_await read_range({4, 8}), "4567"));
-}
-
-SIMULATION_TEST_F(FailedSave, MarksWhatTheLaterChangesOfItsClientHaveLeft) {
-  CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
-  CO_ASSERT_OK(co_await file->write(0, to_chain("xxxxxxxxxx")));
-  co_await run_storage_outage();
-  CO_ASSERT_ASSIGN(OpenFile successor, co_await client->open_file(root_user, "/a", O_RDWR));
-  for (int count = 0; count < 10; ++count) {
-    CO_ASSERT_OK(co_await successor.write(0, to_chain("ab")));
-    EXPECT_OK(co_await successor.read(0, 2));
-    CO_ASSERT_OK(co_await successor.sync());
-  }
-  CO_ASSERT_OK(co_await successor.punch_hole({4, 6}));
-  CO_ASSERT_OK(co_await successor.truncate(8));
-  EXPECT_THAT(co_await list_lost_ranges(), IsEmpty());
+  EXPECT_THAT(co_await list_flagged_files(), IsEmpty());
   file.reset();
-  co_await sleep_for(1s);
-  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [2, 4), [6, 8)"));
+  EXPECT_THAT(co_await list_flagged_files(), ElementsAre("/a"));
 }
 
-SIMULATION_TEST_F(FailedSave, DoesNotMarkBytesThatWereSavedSince) {
+SIMULATION_TEST_F(FailedSave, IsFlaggedOnceAndStillFailsTheReadsOfItsWriter) {
   CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
-  CO_ASSERT_OK(co_await file->write(2, to_chain("xxxx")));
+  CO_ASSERT_ASSIGN(OpenFile other_handle, co_await open_second_handle());
+  CO_ASSERT_OK(co_await file->write(2, to_chain("xx")));
   co_await run_storage_outage();
-  CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), true));
+  co_await file->flush_or_flag();
+  EXPECT_ERROR(co_await file->read(0, 10), ErrorCode::kIo);
+  EXPECT_TRUE(has_bytes(co_await other_handle.read(0, 10), "0123456789"));
+  FileAdmin admin(other_client->get_shard_caller(), root_user);
+  EXPECT_TRUE(*co_await admin.dismiss_failed_save(file->get_inode_id()));
+  file.reset();
+  EXPECT_THAT(co_await list_flagged_files(), IsEmpty());
+}
+
+SIMULATION_TEST_F(FailedSave, StaysFlaggedAfterPartialChanges) {
+  CO_ASSERT_ASSIGN(const InodeId inode_id, co_await flag_file(WriteSource::kCall));
   CO_ASSERT_ASSIGN(OpenFile successor, co_await other_client->open_file(root_user, "/a", O_RDWR));
   CO_ASSERT_OK(co_await successor.write(0, to_chain("new")));
-  CO_ASSERT_OK(co_await successor.close());
-  file.reset();
-  co_await sleep_for(1s);
-  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [3, 6)"));
-  EXPECT_TRUE(has_bytes(co_await read_range({0, 3}), "new"));
+  CO_ASSERT_OK(co_await successor.truncate(6));
+  EXPECT_THAT(co_await list_flagged_files(), ElementsAre("/a"));
+  EXPECT_TRUE(has_bytes(co_await read_file(), "new345"));
+  CO_ASSERT_OK(co_await other_client->set_attributes(root_user, inode_id, {.size = 0}));
+  EXPECT_THAT(co_await list_flagged_files(), IsEmpty());
 }
 
-SIMULATION_TEST_F(FailedSave, IsMarkedWhenTheMetadataServiceReturns) {
+SIMULATION_TEST_F(FailedSave, OfAnEmptyFileEndsWithTheNextTruncatingOpen) {
+  CO_ASSERT_OK(co_await start_and_open());
+  CO_ASSERT_ASSIGN(std::optional<OpenFile> file,
+                   co_await client->open_file(root_user, "/a", O_WRONLY | O_TRUNC));
+  CO_ASSERT_OK(co_await file->write(0, to_chain("xx")));
+  co_await run_storage_outage();
+  file.reset();
+  EXPECT_THAT(co_await list_flagged_files(), ElementsAre("/a"));
+  CO_ASSERT_OK(co_await other_client->open_file(root_user, "/a", O_WRONLY | O_TRUNC));
+  EXPECT_THAT(co_await list_flagged_files(), IsEmpty());
+}
+
+SIMULATION_TEST_F(FailedSave, DoesNotFlagContentsThatWereReplacedSince) {
   CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
+  CO_ASSERT_OK(co_await file->write(2, to_chain("xxxx"), WriteSource::kMapping));
+  co_await run_storage_outage();
+  CO_ASSERT_OK(co_await other_client->put_file(root_user, "/a", to_chain("new contents")));
+  file.reset();
+  EXPECT_THAT(co_await list_flagged_files(), IsEmpty());
+  EXPECT_TRUE(has_bytes(co_await read_file(), "new contents"));
+}
+
+SIMULATION_TEST_F(FailedSave, IsFlaggedWhenTheMetadataServiceReturns) {
+  CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
+  // The writer does not learn of this replacement, which precedes its write.
+  CO_ASSERT_OK(co_await other_client->put_file(root_user, "/a", to_chain("abcdefghij")));
   CO_ASSERT_OK(co_await file->write(2, to_chain("xx")));
   for (const std::string& name : cluster.get_meta_names()) cluster.get_host(name).kill();
   file.reset();
@@ -157,58 +173,66 @@ SIMULATION_TEST_F(FailedSave, IsMarkedWhenTheMetadataServiceReturns) {
   for (const std::string& name : cluster.get_meta_names()) cluster.start_node(name);
   CO_ASSERT_OK(co_await cluster.wait_until_ready());
   co_await sleep_for(10s);
-  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [2, 4)"));
+  EXPECT_THAT(co_await list_flagged_files(), ElementsAre("/a"));
 }
 
-SIMULATION_TEST_F(FailedSave, IsMarkedAfterTheLossOfALockExceptWhereTheNextOwnerWrote) {
+SIMULATION_TEST_F(FailedSave, KeepsTheBytesOfTheNextLockOwnerReadable) {
   CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
-  CO_ASSERT_OK(co_await other_client->put_file(root_user, "/a", to_chain("abcdefghij")));
   CO_ASSERT_OK(co_await take_and_lose_lock(*file));
   CO_ASSERT_ASSIGN(OpenFile successor, co_await other_client->open_file(root_user, "/a", O_RDWR));
   CO_ASSERT_OK(co_await successor.write(0, to_chain("new")));
   CO_ASSERT_OK(co_await successor.close());
-  CO_ASSERT_OK(co_await wait_until_protected());
-  CO_ASSERT_OK(co_await file->write(2, to_chain("xxxx")));
-  CO_ASSERT_OK(co_await file->append(to_chain("xx")));
+  for (int count = 0; count < 2; ++count) {
+    CO_ASSERT_OK(co_await file->write(2, to_chain("xxxxxxxxxxxx"), WriteSource::kMapping));
+    co_await file->flush_or_flag();
+  }
   file.reset();
-  co_await sleep_for(1s);
-  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [3, 6), [10, 12)"));
-  EXPECT_TRUE(has_bytes(co_await read_range({0, 3}), "new"));
+  EXPECT_THAT(co_await list_flagged_files(), ElementsAre("/a"));
+  EXPECT_TRUE(has_bytes(co_await read_file(), "new3456789"));
 }
 
-SIMULATION_TEST_F(FailedSave, DoesNotExtendAFileThatTheNextLockOwnerTruncated) {
-  CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
-  CO_ASSERT_OK(co_await take_and_lose_lock(*file));
-  CO_ASSERT_OK(co_await other_client->set_attributes(root_user, file->get_inode_id(), {.size = 4}));
-  CO_ASSERT_OK(co_await file->write(2, to_chain("xxxxxxxxxxxx")));
+SIMULATION_TEST_F(FailedSave, OfStoresFailsReadsUntilTheOwnerDismissesIt) {
+  CO_ASSERT_ASSIGN(const InodeId inode_id, co_await flag_file(WriteSource::kMapping));
+  EXPECT_THAT(co_await list_flagged_files(), ElementsAre("/a [0, 10)"));
+  EXPECT_ERROR(co_await read_file(), ErrorCode::kIo);
+  CO_ASSERT_ASSIGN(OpenFile reader, co_await client->open_file(root_user, "/a", O_RDONLY));
+  EXPECT_ERROR(co_await reader.read(8, 1), ErrorCode::kIo);
+  EXPECT_OK(co_await wait_until_protected());
+
+  FileAdmin other_user(other_client->get_shard_caller(), {.user_id = 7, .group_id = 7});
+  EXPECT_ERROR(co_await other_user.dismiss_failed_save(inode_id), ErrorCode::kNotPermitted);
+  FileAdmin admin(other_client->get_shard_caller(), root_user);
+  EXPECT_TRUE(*co_await admin.dismiss_failed_save(inode_id, /*is_dry_run=*/true));
+  EXPECT_ERROR(co_await read_file(), ErrorCode::kIo);
+  EXPECT_TRUE(*co_await admin.dismiss_failed_save(inode_id));
+  EXPECT_FALSE(*co_await admin.dismiss_failed_save(inode_id));
+  EXPECT_TRUE(has_bytes(co_await reader.read(0, 10), "0123456789"));
+  EXPECT_THAT(co_await list_flagged_files(), IsEmpty());
+  EXPECT_OK(co_await check_consistency());
+}
+
+SIMULATION_TEST_F(FailedSave, OfStoresIsListedWhileAnIdleHandleCanStillReportIt) {
+  CO_ASSERT_ASSIGN(std::optional<OpenFile> idle_handle, co_await start_and_open());
+  CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await open_second_handle());
+  CO_ASSERT_OK(co_await file->write(2, to_chain("xx"), WriteSource::kMapping));
   file.reset();
-  co_await sleep_for(1s);
-  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [2, 4)"));
-  EXPECT_TRUE(has_bytes(co_await read_range({4, 20}), ""));
+  co_await run_storage_outage();
+  EXPECT_THAT(co_await list_flagged_files(), ElementsAre("/a"));
+  idle_handle.reset();
+  EXPECT_THAT(co_await list_flagged_files(), ElementsAre("/a [0, 10)"));
 }
 
-SIMULATION_TEST_F(FailedSave, MarksItsOwnBytesAfterManyTruncations) {
-  CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
-  CO_ASSERT_OK(co_await take_and_lose_lock(*file));
-  for (uint64_t size = 9; size >= 4; --size)
-    CO_ASSERT_OK(co_await other_client->set_attributes(root_user, file->get_inode_id(), {.size = size}));
-  co_await sleep_for(10s);
-  CO_ASSERT_OK(co_await file->write(2, to_chain("xx")));
-  file.reset();
-  co_await sleep_for(1s);
-  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [2, 4)"));
-  EXPECT_TRUE(has_bytes(co_await read_range({4, 20}), ""));
-}
-
-SIMULATION_TEST_F(FailedSave, MarksItsOwnBytesAfterManySavesElsewhere) {
-  CO_ASSERT_OK(co_await fail_after_scattered_saves(/*offset=*/2));
-  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [2, 3)"));
-}
-
-SIMULATION_TEST_F(FailedSave, AppendsALostByteIfTheHistoryOfSavesIsTooShort) {
-  CO_ASSERT_OK(co_await fail_after_scattered_saves(/*offset=*/52));
-  EXPECT_THAT(co_await list_lost_ranges(), ElementsAre("/a [100, 101)"));
-  EXPECT_OK(co_await read_range({0, 100}));
+SIMULATION_TEST_F(FailedSave, FollowsASplitMirrorAndEndsWithTheName) {
+  CO_ASSERT_ASSIGN(const InodeId inode_id, co_await flag_file(WriteSource::kMapping));
+  EXPECT_THAT(co_await list_flagged_files(), ElementsAre("/a [0, 10)"));
+  FileAdmin admin(other_client->get_shard_caller(), root_user);
+  CO_ASSERT_OK(co_await admin.change_mirrors(
+      inode_id, {.action = MirrorAction::kSplit, .mirror_id = MirrorId{2}, .new_link = in_root("b")}));
+  EXPECT_THAT(co_await list_flagged_files(), testing::UnorderedElementsAre("/a [0, 10)", "/b [0, 10)"));
+  CO_ASSERT_ASSIGN(const OpenFile reader, co_await client->open_file(root_user, "/a", O_RDONLY));
+  for (const char* name : {"a", "b"})
+    CO_ASSERT_OK(co_await other_client->get_namespace().unlink(root_user, kRootInode, name));
+  EXPECT_THAT(co_await list_flagged_files(), IsEmpty());
   EXPECT_OK(co_await check_consistency());
 }
 

@@ -1,6 +1,7 @@
 #include "base/checksum.h"
 #include "cluster/map_changes.h"
 #include "meta/namespace/peer_messages.h"
+#include "protocol/failed_save_messages.h"
 #include "protocol/key_messages.h"
 #include "protocol/move_log_messages.h"
 #include "protocol/quota_messages.h"
@@ -279,7 +280,8 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                PunchHoleRequest::kMethod,
                                                CreateStagingFileRequest::kMethod,
                                                ReplaceContentsRequest::kMethod,
-                                               MarkUnsavedRequest::kMethod,
+                                               FlagFailedSaveRequest::kMethod,
+                                               DismissFailedSaveRequest::kMethod,
                                                GetLayoutRequest::kMethod,
                                                ResyncFileRequest::kMethod,
                                                CheckSavedRangesRequest::kMethod,

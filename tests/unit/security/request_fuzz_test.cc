@@ -8,6 +8,7 @@
 #include "cluster/map_changes.h"
 #include "protocol/audit_messages.h"
 #include "protocol/collection_messages.h"
+#include "protocol/failed_save_messages.h"
 #include "protocol/file_messages.h"
 #include "protocol/mirror_messages.h"
 #include "protocol/move_log_messages.h"
@@ -68,7 +69,9 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<ListDamagedFilesRequest>,
                                 &RequestFuzzer::send_to_shard<ListXattrsRequest>,
                                 &RequestFuzzer::send_to_shard<LookupRequest>,
-                                &RequestFuzzer::send_to_shard<MarkUnsavedRequest>,
+                                &RequestFuzzer::send_to_shard<FlagFailedSaveRequest>,
+                                &RequestFuzzer::send_to_shard<DismissFailedSaveRequest>,
+                                &RequestFuzzer::send_to_shard<ListFailedSavesRequest>,
                                 &RequestFuzzer::send_to_shard<PollRecallsRequest>,
                                 &RequestFuzzer::send_to_shard<PunchHoleRequest>,
                                 &RequestFuzzer::send_to_shard<CreateStagingFileRequest>,
