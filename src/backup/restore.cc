@@ -139,6 +139,7 @@ void adapt_shard_keys(Transaction& transaction, const Incarnation& incarnation) 
   record.last_grant_sequence = skip_used_values(record.last_grant_sequence, kMaxGrantsPerSecond, incarnation);
   erase_prefix(transaction, make_key(FileKey::kOpenGrant));
   erase_prefix(transaction, make_key(KeyPrefix::kFileLock));
+  erase_prefix(transaction, make_key(KeyPrefix::kExtended, ExtendedKey::kLockHolder));
   SessionTable::fence_lock_holders(transaction);
   MapTracker::schedule_full_verification(transaction);
   if (!incarnation.marker) {

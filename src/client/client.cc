@@ -348,6 +348,15 @@ bool Client::has_open_leased_append(InodeId inode_id) {
   return writer != nullptr && writer->has_open_leased_append();
 }
 
+Task<> Client::flush_all_files() {
+  std::vector<Task<>> tasks;
+  for (const auto& [inode_id, writer] : implementation_->context.file_writers)
+    tasks.push_back(writer->publish_changes(writer->shared_from_this()));
+  TaskGroup flushes;
+  for (Task<>& task : tasks) flushes.spawn(std::move(task));
+  co_await flushes.join();
+}
+
 Generation Client::get_written_generation(InodeId inode_id) {
   const FileWriter* writer = implementation_->find_writer(inode_id);
   return writer == nullptr ? 0 : writer->get_written_generation();

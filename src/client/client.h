@@ -98,6 +98,9 @@ class Client {
   Task<> flush_leased_writes(InodeId inode_id);
   // True if the next leased append would join earlier ones in one commit.
   bool has_open_leased_append(InodeId inode_id);
+  // Waits until the earlier changes of all files have failed, or are committed and in the other mounts'
+  // caches.
+  Task<> flush_all_files();
   // Returns the data generation of this client's last change of an open file, or zero.
   Generation get_written_generation(InodeId inode_id);
   // `handler` is called when a failed save has discarded a file's buffered writes. It may be null.

@@ -52,9 +52,6 @@ struct ClientContext {
   Semaphore read_ahead_budget{options.read_ahead_bytes};
   // The inodes that have a handle or uncommitted writes.
   absl::btree_map<InodeId, FileWriter*> file_writers;
-  // The `fenced_write_count` of each writer's last write with each fence, until an unlock has saved it.
-  absl::btree_map<std::pair<InodeId, SessionFence>, uint64_t> fenced_write_sequences;
-  uint64_t fenced_write_count = 0;
   // The first failed save that no call has reported.
   std::optional<Error> unreported_failure;
   std::function<void(InodeId)> discard_handler;  // See Client::set_discard_handler().

@@ -64,10 +64,6 @@ FileWriter::FileWriter(ClientContext& context, const Attributes& attributes, con
 }
 
 FileWriter::~FileWriter() {
-  auto& sequences = context_.fenced_write_sequences;
-  for (auto entry = sequences.lower_bound({initial_inode_id_, {}});
-       entry != sequences.end() && entry->first.first == initial_inode_id_;)
-    entry = sequences.erase(entry);
   context_.caller.remove_open_reference(inode_id_);
   for (const InodeId inode_id : {initial_inode_id_, inode_id_}) {
     const auto entry = context_.file_writers.find(inode_id);
@@ -134,9 +130,6 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
   if (std::ranges::count(change.caller_ids, caller_id) == 0) change.caller_ids.push_back(caller_id);
   if (source == WriteSource::kMapping) change.write_back_caller_id = caller.id;
   if (caller.credentials.user_id != 0) change.credentials = caller.credentials;
-  change.lock_fences.insert(caller.credentials.lock_fences.begin(), caller.credentials.lock_fences.end());
-  for (const SessionFence& fence : caller.credentials.lock_fences)
-    context_.fenced_write_sequences[{initial_inode_id_, fence}] = ++context_.fenced_write_count;
   ExtentBuffer& buffer = change.buffer;
   last_write_time_ = std::max(get_runtime().get_wall_time(),
                               std::max(last_write_time_, attributes_.change_time) + kMinWriteInterval);
@@ -283,6 +276,11 @@ Task<> FileWriter::flush() {
   flushed_sequence_ = queued_sequence_;
   co_await wait_for_sequence(flushed_sequence_);
   if (deferred_create_) co_await finish_create();
+}
+
+Task<> FileWriter::publish_changes([[maybe_unused]] std::shared_ptr<FileWriter> self) {
+  co_await flush();
+  std::ignore = co_await wait_for_invalidation();
 }
 
 Task<Status> FileWriter::wait_for_invalidation() {

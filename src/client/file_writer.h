@@ -99,6 +99,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void seal_buffers();
   // Waits until every earlier change is committed or has failed.
   Task<> flush();
+  // The same, and waits until the other mounts' caches show the changes. It keeps `self`, this writer.
+  Task<> publish_changes(std::shared_ptr<FileWriter> self);
   // With `is_reported`, a failed save in the result counts as reported.
   Task<Status> sync(const Caller& caller, bool is_reported, SyncCall call);
 

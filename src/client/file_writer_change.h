@@ -24,9 +24,8 @@ struct FileWriter::Change {
   std::shared_ptr<OperationResult> operation_result;
 
   Credentials credentials;
-  absl::btree_set<SessionFence> lock_fences;  // Of all writes to `buffer`.
-  std::optional<ChunkIndex> chunk_index;      // Absent for appends.
-  uint64_t base_offset = 0;  // The file offset of the buffer's offset 0. A guess, for appends.
+  std::optional<ChunkIndex> chunk_index;  // Absent for appends.
+  uint64_t base_offset = 0;               // The file offset of the buffer's offset 0. A guess, for appends.
   ExtentBuffer buffer;
   absl::InlinedVector<uint64_t, 1> caller_ids;  // Of the callers that wrote to `buffer`.
   uint64_t write_back_caller_id = 0;            // Of the last write with WriteSource::kMapping.

@@ -144,7 +144,6 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
   request.lease_incarnation = first_change.lease_incarnation;
   request.lease_generation = lease_generation_;
   StoredChunks chunks;
-  absl::btree_set<SessionFence> lock_fences;
   for (size_t index = 0; index < change_count; ++index) {
     Change& change = *queue_[index];
     RIDGE_CO_TRY(*change.stored_chunks);
@@ -154,9 +153,7 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
     request.is_closing |= change.is_closing;
     request.write_time = change.write_time;
     sent_sequence_ = std::max(sent_sequence_, change.sequence);
-    lock_fences.insert(change.lock_fences.begin(), change.lock_fences.end());
   }
-  request.header.credentials.lock_fences.assign(lock_fences.begin(), lock_fences.end());
 
   const TimePoint send_time = get_time();
   is_commit_in_flight_ = true;

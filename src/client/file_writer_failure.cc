@@ -161,10 +161,9 @@ Task<> FileWriter::discard_buffers(Error error) {
 
 Task<Result<ChangeContentsReply>> FileWriter::send_truncation_end(Credentials credentials) {
   // It changes no contents, so a lost lock does not forbid it.
-  credentials.lock_fences.clear();
-  Result<ChangeContentsReply> reply = co_await context_.caller.call_mutation(
-      get_shard_id(inode_id_),
-      CommitWriteRequest{.header = make_header(credentials), .inode_id = inode_id_, .is_closing = true});
+  CommitWriteRequest request{.header = make_header(credentials), .inode_id = inode_id_, .is_closing = true};
+  Result<ChangeContentsReply> reply =
+      co_await context_.caller.send_mutation(get_shard_id(inode_id_), request, /*is_fenced=*/false);
   if (!reply && is_shard_outage(reply.error().code))
     context_.retry_tasks.spawn(resend_truncation_end(shared_from_this(), std::move(credentials)));
   co_return reply;
@@ -209,8 +208,6 @@ void FileWriter::queue_flag(FailedSave failed_save) {
   if (!context_.unreported_failure) context_.unreported_failure = error;
   FlagFailedSaveRequest request{make_header(unreported_.credentials), inode_id_, failed_save,
                                 unreported_.generation};
-  // It changes no contents, so a lost lock does not forbid it.
-  request.header.credentials.lock_fences.clear();
   enqueue_operation(std::bind_front(&FileWriter::send_flag, this, std::move(request)));
 }
 

@@ -179,48 +179,7 @@ Task<Result<std::optional<uint64_t>>> OpenFile::seek(uint64_t offset, SeekTarget
 }
 
 void OpenFile::set_writer_credentials(Credentials credentials) {
-  credentials.lock_fences = std::move(handle_->caller.credentials.lock_fences);
   handle_->caller.credentials = std::move(credentials);
-}
-
-std::shared_ptr<const void> OpenFile::add_lock_fences(const std::vector<SessionFence>& fences) {
-  std::vector<SessionFence>& handle_fences = handle_->caller.credentials.lock_fences;
-  std::shared_ptr<const void> scope = handle_->fence_scope.lock();
-  if (scope == nullptr) {
-    handle_->fence_scope = scope = std::make_shared<char>();
-    handle_fences.clear();
-  }
-  for (const SessionFence& fence : fences) {
-    if (std::ranges::count(handle_fences, fence) == 0) handle_fences.push_back(fence);
-  }
-  return scope;
-}
-
-Task<Status> OpenFile::check_own_lock() {
-  const SessionFence fence = handle_->context.names.get_lock_fence(get_inode_id());
-  if (fence.incarnation == 0) co_return {};
-  co_return co_await handle_->context.caller.check_fences({fence});
-}
-
-Task<> OpenFile::save_fenced_files() {
-  ClientContext& context = handle_->context;
-  const SessionFence fence = context.names.get_lock_fence(get_inode_id());
-  for (const auto sequences = context.fenced_write_sequences; const auto& [key, sequence] : sequences) {
-    const auto entry = context.file_writers.find(key.first);
-    if (key.second != fence || entry == context.file_writers.end() || entry->second == handle_->writer.get())
-      continue;
-    const std::shared_ptr<FileWriter> writer = entry->second->shared_from_this();
-    const uint64_t saved_sequence = context.fenced_write_sequences[key];
-    // A caller id is valid only for its own writer.
-    FileWriter::Caller caller = handle_->caller;
-    caller.id = 0;
-    std::ignore = co_await writer->sync(caller, /*is_reported=*/false, {SyncKind::kUnlock});
-    if (context.fenced_write_sequences[key] <= saved_sequence) context.fenced_write_sequences.erase(key);
-  }
-}
-
-Task<Status> OpenFile::check_lock_fences(std::vector<SessionFence> fences) {
-  return handle_->context.caller.check_fences(std::move(fences));
 }
 
 Task<Status> OpenFile::write(uint64_t offset, ByteChain data, WriteSource source) {

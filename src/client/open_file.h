@@ -73,15 +73,6 @@ class OpenFile {
 
   // Later writes are committed with `credentials`, which decide whether the file keeps its set-id bits.
   void set_writer_credentials(Credentials credentials);
-  // Adds to the Credentials::lock_fences of later changes. Calls whose results overlap in time accumulate, so
-  // that a concurrent change by another process removes no fence.
-  std::shared_ptr<const void> add_lock_fences(const std::vector<SessionFence>& fences);
-  // Returns kIo if this client has lost a lock on the file.
-  Task<Status> check_own_lock();
-  // Saves the other files that were written with the fence of this file's locks. It reports no failure.
-  Task<> save_fenced_files();
-  // Returns kIo if one of the locks is lost.
-  Task<Status> check_lock_fences(std::vector<SessionFence> fences);
   // Waits only while the client's write buffer is full. Slices of 16 KiB or more are kept until they are
   // committed, so they should not pin a much larger allocation. Smaller ones are copied before it returns.
   Task<Status> write(uint64_t offset, ByteChain data, WriteSource source = WriteSource::kCall);

@@ -32,7 +32,6 @@ class OpenFile::Handle {
   const AccessMask access;
   const std::shared_ptr<FileWriter> writer;
   FileWriter::Caller caller;
-  std::weak_ptr<const void> fence_scope;  // The result of add_lock_fences().
   // If the file was at its quota at the open, the size that shows that there is room again. Otherwise zero.
   const uint64_t quota_probe_size;
   FileReader reader;

@@ -28,18 +28,16 @@ RangeLeases& get_range_leases(const Request& request) {
 // The reply must follow PageCache::read_pages() without a suspension, so the check of the fences precedes it.
 Task<Result<ByteChain>> read_fenced_pages(Request& request, OpenFile& file, ByteRange range) {
   MountContext& context = request.get_context();
-  auto fences = context.fence_finder.list_fences(request.get_thread_id(), /*is_change=*/false);
-  // The holder's mapping of a locked file shows the pages that any process reads.
-  if (const SessionFence fence = request.get_namespace().get_lock_fence(file.get_inode_id());
-      fence.incarnation != 0)
-    fences.push_back(fence);
+  ShardCaller& caller = context.client.get_shard_caller();
+  const LockFences& fences = caller.get_lock_fences();
+  // The holder's mapping of a locked file shows the pages that any user reads.
+  const auto user_id =
+      fences.get_holder_id(file.get_inode_id()) == 0 ? std::optional(request.get_user_id()) : std::nullopt;
   while (true) {
     const TimePoint deadline = get_time() + kFenceValidityPeriod;
-    if (!fences.empty()) RIDGE_CO_TRY(co_await file.check_lock_fences(fences));
+    RIDGE_CO_TRY(co_await caller.check_fences(user_id));
     Result<ByteChain> data = co_await context.page_cache.read_pages(file, range, request.get_thread_id());
-    if (!data) co_return data;
-    if (!fences.empty() && get_time() >= deadline) continue;
-    co_return data;
+    if (!data || !fences.has_fences() || get_time() < deadline) co_return data;
   }
 }
 
@@ -48,7 +46,6 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
   const auto handle = get_handle(request, info.fh);
   // Only direct reads have a lock owner.
   if (info.lock_owner == 0) {
-    handle->faulting_thread_id = request.get_thread_id();
     request.mark_as_page_fault();
     if (co_await find_spliced_file_size(request.get_thread_id())) request.mark_as_repeatable();
   } else {
@@ -62,10 +59,9 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
   // The kernel pads a short page with zeros up to its size of the file.
   if (info.lock_owner == 0 && data.size() < size) RIDGE_CO_TRY(check_mount_path(request));
   MountContext& context = request.get_context();
-  if (info.lock_owner != 0 && context.fence_finder.has_fences()) {
-    auto fences = context.fence_finder.list_fences(request.get_thread_id(), /*is_change=*/false);
-    RIDGE_CO_TRY(co_await handle->file.check_lock_fences(std::move(fences)));
-  }
+  if (ShardCaller& caller = context.client.get_shard_caller();
+      info.lock_owner != 0 && caller.get_lock_fences().has_fences())
+    RIDGE_CO_TRY(co_await caller.check_fences(request.get_user_id()));
   if (offset == 0) context.file_read_times.insert(request.get_thread_id(), get_time());
   if (const auto& mapped_ids = context.page_cache.get_mapped_inode_ids();
       info.lock_owner != 0 && !mapped_ids.empty() && request.ignore_interrupts()) {
@@ -84,14 +80,9 @@ Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset,
 }
 
 Task<Status> prepare_change(Request& request, OpenFile& file) {
-  const std::vector<SessionFence> fences =
-      request.get_context().fence_finder.list_fences(request.get_thread_id(), /*is_change=*/true);
-  // The save checks the file's own fence.
-  std::vector<SessionFence> other_fences = fences;
-  std::erase(other_fences, request.get_namespace().get_lock_fence(file.get_inode_id()));
-  if (!other_fences.empty())
-    RIDGE_CO_TRY(co_await request.run_until_abandoned(file.check_lock_fences(other_fences)));
-  request.attach_lock_fences(file, fences);
+  // The save checks them too, but its failure discards the file's other buffered writes.
+  if (ShardCaller& caller = request.get_client().get_shard_caller(); caller.get_lock_fences().has_fences())
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(caller.check_fences()));
   co_return co_await clear_set_id_bits(request, file);
 }
 
@@ -110,20 +101,11 @@ Task<Status> report_save(Request& request, const FileHandle& handle, Task<Status
   co_return status;
 }
 
-void record_writer(const Request& request, uint64_t owner_id, uint64_t handle_id,
-                   const std::shared_ptr<FileHandle>& handle) {
-  handle->writer_ids.insert(owner_id);
-  request.get_context().unflushed_handles[owner_id].try_emplace(handle_id, handle);
-}
-
 // A drop of the pages waits for this request, so it must not wait for one.
 Task<Status> handle_write_back(Request& request, uint64_t handle_id, uint64_t offset, Bytes data) {
   const auto handle = get_handle(request, handle_id);
   const size_t size = data.size();
   request.count_written_bytes(size);
-  record_writer(request, kUnknownOwnerId, handle_id, handle);
-  request.attach_lock_fences(handle->file,
-                             list_write_back_fences(request.get_context(), handle->leased_inode_id));
   RIDGE_CO_TRY(co_await request.get_context().page_cache.write_pages(handle->file, offset, std::move(data)));
   request.reply(fuse_reply_write, size);
   co_return {};
@@ -278,7 +260,6 @@ Task<Status> handle_write(Request& request, fuse_file_info info, uint64_t offset
     if (offset + size > kMaxBatchedFileSize && handle->save_batcher != nullptr)
       std::exchange(handle->save_batcher, nullptr)->remove_thread(request.get_thread_id());
     request.count_written_bytes(size);
-    record_writer(request, info.lock_owner, info.fh, handle);
     // HDF5 reads the size before it takes its flock, and initializes the file again if that size was zero.
     if (handle->file.get_cached_attributes().size == 0 &&
         request.get_context().locks.has_exclusive_flock(handle->file.get_inode_id(), info.fh))
@@ -314,8 +295,6 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
                          uint64_t destination_id, uint64_t destination_offset, size_t size) {
   const auto source_handle = get_handle(request, source_id);
   const auto destination_handle = get_handle(request, destination_id);
-  // A copy names no descriptor table.
-  record_writer(request, kUnknownOwnerId, destination_id, destination_handle);
   request.get_context().page_cache.get_forced_sizes().record_locked_request(
       destination_handle->leased_inode_id);
   const auto tracking =
@@ -381,13 +360,6 @@ Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
   co_return status;
 }
 
-void forget_unflushed_handle(MountContext& context, uint64_t owner_id, uint64_t handle_id) {
-  const auto entry = context.unflushed_handles.find(owner_id);
-  if (entry == context.unflushed_handles.end()) return;
-  entry->second.erase(handle_id);
-  if (entry->second.empty()) context.unflushed_handles.erase(entry);
-}
-
 // The result may reach nobody, as at an exit, so it does not count as the report of a failed save. Nothing
 // waits for the RELEASE, so the flag is set here.
 Task<Status> save_on_close(OpenFile& file, SyncCall call) {
@@ -403,9 +375,6 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
   record_handle_use(request.get_context(), *handle, handle_id);
   request.get_context().page_cache.get_forced_sizes().record_thread_request(handle->leased_inode_id,
                                                                             request.get_thread_id());
-  handle->is_flushed = true;
-  forget_closed_descriptor(request, handle->file.get_inode_id());
-  forget_unflushed_handle(request.get_context(), owner_id, handle_id);
   // A refresh keeps the mount busy, which would fail an unmount after the close.
   co_await handle->initial_refresh.join();
   if (handle->save_batcher != nullptr) co_await save_in_batch(request, *handle);
@@ -417,7 +386,7 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
   request.mark_as_lock_change(/*is_lock_wait=*/false);
   const Status unlock_status = co_await release_posix_locks(request.get_context(), *handle, owner_id);
   if (request.get_context().locks.has_other_holder(handle->file.get_inode_id(), handle_id, owner_id))
-    co_await announce_close(request, handle->file.get_inode_id(), owner_id);
+    co_await announce_close(request, *handle);
   co_return sync_status ? unlock_status : sync_status;
 }
 
@@ -428,10 +397,7 @@ Task<Status> handle_release(Request& request, uint64_t handle_id) {
   request.reply(fuse_reply_err, 0);
   handle->file.stop_reporting();
   co_await release_handle_locks(request.get_context(), *handle, handle_id);
-  const Status status = co_await handle->file.close();
-  for (const uint64_t owner_id : handle->writer_ids)
-    forget_unflushed_handle(request.get_context(), owner_id, handle_id);
-  co_return status;
+  co_return co_await handle->file.close();
 }
 
 // Blobs are immutable, so space is checked, but cannot be reserved for later writes.

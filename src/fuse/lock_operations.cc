@@ -17,33 +17,15 @@ constexpr Duration kLockCheckTimeout = 2s;
 Task<Status> finish_guarded_changes(MountContext& context, OpenFile& file) {
   for (const auto changes = context.abandoned_changes; const auto& finished : changes)
     co_await finished->wait();
-  // The stores that were made under a lost lock must be written back before its fence ends.
-  if (!context.page_cache.get_mapped_inode_ids().empty()) {
-    const std::optional<Status> status = co_await with_timeout(kLockCheckTimeout, file.check_own_lock());
-    if (!status || status->has_error_code(ErrorCode::kIo)) {
-      for (const auto inode_ids = context.page_cache.get_mapped_inode_ids();
-           const InodeId inode_id : inode_ids)
-        co_await context.page_cache.write_back_pages(inode_id);
-    }
-  }
-  co_await file.save_fenced_files();
+  co_await save_all_changes(context);
   co_return co_await file.sync_without_report();
-}
-
-// A process that exits ends its mappings and then closes its descriptors in ascending order, so the release
-// of a lock can precede the save of a data file.
-Task<> save_unflushed_handles(MountContext& context, uint64_t owner_id) {
-  const auto entry = context.unflushed_handles.find(owner_id);
-  if (entry == context.unflushed_handles.end()) co_return;
-  for (const auto references = entry->second; const auto& [handle_id, reference] : references) {
-    if (const std::shared_ptr<FileHandle> handle = reference.lock())
-      std::ignore = co_await handle->file.sync_without_report();
-  }
 }
 
 // The lock is released even if the save fails.
 Task<Status> save_and_unlock(MountContext& context, OpenFile& file, FileLock lock) {
-  const Status save_status = co_await finish_guarded_changes(context, file);
+  const bool is_held = context.locks.get_held_mode(file.get_inode_id(), lock) != LockMode::kUnlocked;
+  auto save = is_held ? finish_guarded_changes(context, file) : file.sync_without_report();
+  const Status save_status = co_await save;
   RIDGE_CO_TRY(co_await context.locks.unlock_range(file.get_inode_id(), lock));
   co_return save_status;
 }
@@ -63,6 +45,9 @@ Task<Status> prepare_lock(Request& request, OpenFile& file, FileLock lock) {
   MountContext& context = request.get_context();
   const InodeId inode_id = co_await context.client.finish_create(file.get_inode_id());
   co_await wait_for_lock_releases(context, inode_id);
+  // The loss of the lock would discard these earlier writes too.
+  if (!context.client.get_shard_caller().get_lock_fences().has_fences())
+    co_await with_timeout(kLockCheckTimeout, context.client.flush_all_files());
   // The kernel can reuse the owner id of a killed process, whose late unlock would release this lock.
   while (context.abandoned_node_ids.contains(request.get_node_id()) && !request.is_abandoned())
     co_await context.unlock_finished.wait();
@@ -73,17 +58,6 @@ Task<Status> prepare_lock(Request& request, OpenFile& file, FileLock lock) {
   co_return co_await report_save_failure(request, file, co_await finish_guarded_changes(context, file));
 }
 
-std::vector<pid_t> list_fenced_processes(const Request& request, const FileHandle& handle,
-                                         const FileLock& lock) {
-  std::vector<pid_t> process_ids = read_lineage(request.get_thread_id(), 1);
-  if (handle.opening_thread_id == request.get_thread_id()) return process_ids;
-  // `flock 9` locks the descriptor for the shell that opened it.
-  request.get_context().fence_finder.forget_descriptors(read_lineage(request.get_thread_id(), 2));
-  if (lock.kind == LockKind::kFlock)
-    std::ranges::copy(read_lineage(handle.opening_thread_id, 1), std::back_inserter(process_ids));
-  return process_ids;
-}
-
 Task<> end_close_announcement(MountContext& context, InodeId inode_id, pid_t thread_id) {
   co_await sleep_for(kReleaseDelay / 2);
   co_await wait_for_preempted_threads({thread_id});
@@ -92,17 +66,6 @@ Task<> end_close_announcement(MountContext& context, InodeId inode_id, pid_t thr
   context.closing_inode_ids.erase(context.closing_inode_ids.find(inode_id));
   if (!context.closing_inode_ids.contains(inode_id))
     co_await context.client.get_namespace().announce_close(inode_id, /*is_finished=*/true);
-}
-
-// The first writes of a process that has received a locked descriptor can lack the lock's fence.
-Task<> save_writes_of_receiver(const Request& request, const FileHandle& handle) {
-  MountContext& context = request.get_context();
-  if (request.get_thread_id() == handle.opening_thread_id ||
-      context.locks.list_fences(read_lineage(request.get_thread_id()))
-          .contains(request.get_namespace().get_lock_fence(handle.file.get_inode_id())))
-    co_return;
-  for (const auto handles = context.unflushed_handles; const auto& [owner_id, references] : handles)
-    co_await save_unflushed_handles(context, owner_id);
 }
 
 Task<Status> store_conflict(NamespaceClient& names, InodeId inode_id, FileLock lock,
@@ -144,22 +107,15 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
   const std::shared_ptr<FileHandle> handle = context.files.get(handle_id);
   OpenFile& file = handle->file;
   request.mark_as_lock_change(should_wait && lock.mode != LockMode::kUnlocked);
-  // The kernel writes mapped stores back for a close, but not for an unlock or a downgrade.
-  if (lock.mode != LockMode::kExclusive &&
-      context.locks.get_held_mode(file.get_inode_id(), lock) == LockMode::kExclusive)
-    co_await context.page_cache.write_back_pages(handle->leased_inode_id);
-  if (lock.mode != LockMode::kExclusive &&
-      context.locks.get_held_mode(file.get_inode_id(), lock) != LockMode::kUnlocked)
-    co_await save_writes_of_receiver(request, *handle);
   if (lock.mode == LockMode::kUnlocked) {
     co_return co_await report_save_failure(request, file, co_await save_and_unlock(context, file, lock));
   }
   const uint64_t initial_size = file.get_cached_attributes().size;
   RIDGE_CO_TRY(co_await prepare_lock(request, file, lock));
-  const std::vector<pid_t> process_ids = list_fenced_processes(request, *handle, lock);
   for (bool is_retry = false;; is_retry = true) {
-    const Status status = co_await context.locks.try_lock(file.get_inode_id(), handle_id, lock, process_ids,
-                                                          [&request] { return request.is_abandoned(); });
+    const Status status =
+        co_await context.locks.try_lock(file.get_inode_id(), handle_id, lock, request.get_user_id(),
+                                        [&request] { return request.is_abandoned(); });
     if (status && is_retry && !should_wait && lock.kind == LockKind::kFlock)
       co_return co_await undo_flock_after_resize(request, file.get_inode_id(), lock, initial_size);
     if (!status.has_error_code(ErrorCode::kWouldBlock)) co_return status;
@@ -193,37 +149,13 @@ Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id) {
   while (context.unlocking_inode_ids.contains(inode_id)) co_await context.unlock_finished.wait();
 }
 
-FenceFinder::OwnHandles list_own_handles(const MountContext& context, pid_t process_id) {
-  FenceFinder::OwnHandles handles;
-  absl::flat_hash_map<pid_t, bool> is_own_thread;
-  for (const auto& [handle_id, handle] : context.files.get_entries()) {
-    const auto [entry, is_new] = is_own_thread.try_emplace(handle->opening_thread_id);
-    if (is_new) entry->second = is_same_process(process_id, handle->opening_thread_id);
-    if (entry->second) handles.insert({handle->leased_inode_id, {handle_id, handle->is_flushed}});
-  }
-  return handles;
-}
-
-void forget_closed_descriptor(const Request& request, InodeId inode_id) {
-  if (request.get_namespace().get_lock_fence(inode_id).incarnation != 0)
-    request.get_context().fence_finder.forget_descriptors(read_lineage(request.get_thread_id(), 1));
-}
-
-std::vector<SessionFence> list_write_back_fences(MountContext& context, InodeId inode_id) {
-  std::vector<SessionFence> fences;
-  if (!context.fence_finder.has_fences()) return fences;
-  FenceFinder& finder = context.fence_finder;
-  for (auto entry = context.read_write_handle_ids.lower_bound({inode_id, 0});
-       entry != context.read_write_handle_ids.end() && entry->first == inode_id; ++entry) {
-    const std::shared_ptr<FileHandle> handle = context.files.get(entry->second);
-    std::ranges::copy(finder.list_mapping_fences(inode_id, handle->opening_process_id),
-                      std::back_inserter(fences));
-    if (handle->faulting_thread_id == 0) continue;
-    std::ranges::copy(
-        finder.list_fences(handle->faulting_thread_id, /*is_change=*/false, /*is_write_back=*/true),
-        std::back_inserter(fences));
-  }
-  return fences;
+// Any process of the mount may act for a lock's holder, on any file.
+Task<> save_all_changes(MountContext& context) {
+  TaskGroup write_backs;
+  for (const auto inode_ids = context.page_cache.get_mapped_inode_ids(); const InodeId inode_id : inode_ids)
+    write_backs.spawn(context.page_cache.write_back_pages(inode_id));
+  co_await write_backs.join();
+  co_await context.client.flush_all_files();
 }
 
 Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id) {
@@ -234,14 +166,16 @@ Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint
     context.background_tasks.spawn(unlock_in_background(context.locks, inode_id, lock));
     co_return {};
   }
-  co_await save_unflushed_handles(context, owner_id);
-  co_await save_unflushed_handles(context, kUnknownOwnerId);
   co_return co_await save_and_unlock(context, handle.file, lock);
 }
 
-Task<> announce_close(const Request& request, InodeId inode_id, uint64_t owner_id) {
+Task<> announce_close(const Request& request, FileHandle& handle) {
   MountContext& context = request.get_context();
-  co_await save_unflushed_handles(context, owner_id);
+  const InodeId inode_id = handle.file.get_inode_id();
+  co_await context.client.flush_all_files();
+  const auto status =
+      co_await with_timeout(kLockCheckTimeout, context.client.get_shard_caller().check_fences());
+  handle.may_have_lost_lock = status && status->has_error_code(ErrorCode::kIo);
   context.closing_inode_ids.insert(inode_id);
   co_await request.get_namespace().announce_close(inode_id, /*is_finished=*/false);
   context.background_tasks.spawn(end_close_announcement(context, inode_id, request.get_thread_id()));
@@ -251,14 +185,13 @@ Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t 
   const InodeId inode_id = handle.file.get_inode_id();
   if (!context.locks.has_handle(inode_id, handle_id)) co_return;
   context.unlocking_inode_ids.insert(inode_id);
-  context.locks.add_closed_handle(inode_id, handle_id);
+  const bool may_end_fence = handle.may_have_lost_lock;
+  context.lost_lock_release_count += may_end_fence ? 1 : 0;
   const absl::Cleanup finish_unlock = [&] {
-    context.locks.remove_closed_handle(inode_id, handle_id);
+    context.lost_lock_release_count -= may_end_fence ? 1 : 0;
     context.unlocking_inode_ids.erase(context.unlocking_inode_ids.find(inode_id));
     context.unlock_finished.notify_all();
   };
-  if (context.locks.has_other_holder(inode_id, handle_id, kUnknownOwnerId))
-    co_await save_unflushed_handles(context, kUnknownOwnerId);
   // A failed save flags the file.
   std::ignore = co_await finish_guarded_changes(context, handle.file);
   const Status status = co_await context.locks.unlock_handle(inode_id, handle_id);

@@ -1,13 +1,5 @@
 #include "fuse/lock_table.h"
 
-#include <sys/stat.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
-#include <ranges>
-
-#include "runtime/real/unique_descriptor.h"
-
 namespace ridge {
 namespace {
 
@@ -24,13 +16,6 @@ void append_releases(std::deque<FileLock>& releases, FileLock lock, LockMode mod
   }
 }
 
-// Returns zero on failure. Since Linux 6.9 the result is unique. Before, it is the same for all processes.
-uint64_t read_pidfd_inode(pid_t process_id) {
-  const UniqueDescriptor descriptor(static_cast<int>(::syscall(SYS_pidfd_open, process_id, 0)));
-  struct stat status{};
-  return descriptor.is_valid() && ::fstat(descriptor.get(), &status) == 0 ? status.st_ino : 0;
-}
-
 Error make_abandoned_error() { return {ErrorCode::kInterrupted, "a signal interrupted the lock request"}; }
 
 }  // namespace
@@ -45,10 +30,6 @@ class LockTable::OwnerReference {
   OwnerReference(const OwnerReference&) = delete;
   ~OwnerReference() {
     Owner& owner = entry_->second;
-    if (std::ranges::all_of(owner.ranges_by_handle, [](const auto& entry) { return entry.second.empty(); })) {
-      while (!owner.fences.empty()) table_.remove_fence(owner, *owner.fences.begin());
-      if (!owner.record_path.empty()) ::unlink(std::exchange(owner.record_path, {}).c_str());
-    }
     if (--owner.reference_count == 0 && owner.ranges_by_handle.empty()) table_.owners_.erase(entry_);
   }
 
@@ -74,8 +55,8 @@ void LockTable::Owner::remove_ranges(const RangeList& ranges) {
   exclusive_ranges = subtract_ranges(exclusive_ranges, ranges);
 }
 
-Task<Status> LockTable::try_lock(InodeId inode_id, uint64_t handle_id, FileLock lock,
-                                 std::vector<pid_t> process_ids, std::function<bool()> is_abandoned) {
+Task<Status> LockTable::try_lock(InodeId inode_id, uint64_t handle_id, FileLock lock, uint32_t user_id,
+                                 std::function<bool()> is_abandoned) {
   const OwnerReference owner(*this, {inode_id, lock});
   const Semaphore::Permit permit = co_await owner->mutex.acquire();
   const Status release_status = co_await send_pending_releases(owner);
@@ -84,16 +65,13 @@ Task<Status> LockTable::try_lock(InodeId inode_id, uint64_t handle_id, FileLock 
 
   const RangeList ranges = get_lock_ranges(lock);
   owner->ranges_by_handle.try_emplace(handle_id);
-  const Status status = co_await names_.set_lock(make_lock_credentials(), inode_id, lock);
+  const Status status = co_await names_.set_lock(make_lock_credentials(user_id), inode_id, lock);
   if (status && !is_abandoned()) {
     owner->is_relocked = lock.kind == LockKind::kFlock && !owner->get_locked_ranges().empty();
     owner->remove_ranges(ranges);
     owner->ranges_by_handle[handle_id] = unite_ranges(owner->ranges_by_handle[handle_id], ranges);
     if (lock.mode == LockMode::kExclusive)
       owner->exclusive_ranges = unite_ranges(owner->exclusive_ranges, ranges);
-    if (owner->record_path.empty()) owner->record_path = records_.create_record(inode_id);
-    for (const pid_t process_id : process_ids)
-      add_fence(*owner, {process_id, names_.get_lock_fence(inode_id)});
     co_return {};
   }
   if (!status && !is_shard_outage(status.error().code)) {
@@ -176,73 +154,6 @@ bool LockTable::has_exclusive_flock(InodeId inode_id, uint64_t handle_id) const 
   return std::ranges::any_of(list_owners(inode_id, handle_id), [&](const OwnerKey& key) {
     return key.kind == LockKind::kFlock && !owners_.at(key).exclusive_ranges.empty();
   });
-}
-
-void LockTable::add_fence(Owner& owner, const ProcessFence& fence) {
-  pidfd_inodes_[fence.first] = read_pidfd_inode(fence.first);
-  if (!owner.fences.insert(fence).second) return;
-  ++fence_counts_[fence];
-  ++total_fence_counts_[fence.second];
-}
-
-void LockTable::remove_fence(Owner& owner, ProcessFence fence) {
-  owner.fences.erase(fence);
-  if (--fence_counts_[fence] == 0) fence_counts_.erase(fence);
-  if (--total_fence_counts_[fence.second] == 0) total_fence_counts_.erase(fence.second);
-  const auto next = fence_counts_.lower_bound({fence.first, {}});
-  if (next == fence_counts_.end() || next->first.first != fence.first) pidfd_inodes_.erase(fence.first);
-}
-
-bool LockTable::is_reused_id(pid_t process_id) const {
-  const auto entry = pidfd_inodes_.find(process_id);
-  if (entry == pidfd_inodes_.end() || entry->second == 0) return false;
-  const uint64_t pidfd_inode = read_pidfd_inode(process_id);
-  return pidfd_inode != 0 && pidfd_inode != entry->second;
-}
-
-std::vector<SessionFence> LockTable::list_all_fences() const {
-  const auto fences = std::views::keys(total_fence_counts_);
-  return {fences.begin(), fences.end()};
-}
-
-absl::btree_set<SessionFence> LockTable::list_fences(std::span<const pid_t> process_ids,
-                                                     bool skips_closed_handles) const {
-  absl::btree_multiset<ProcessFence> closed_fences;
-  if (skips_closed_handles) {
-    for (const auto& [inode_id, handle_id] : closed_handles_) {
-      for (auto entry = owners_.lower_bound({inode_id, {}});
-           entry != owners_.end() && entry->first.inode_id == inode_id; ++entry) {
-        const Owner& owner = entry->second;
-        // It has no other handle. unlock_handle() removes this one before the fences end.
-        if (owner.ranges_by_handle.size() == owner.ranges_by_handle.count(handle_id))
-          closed_fences.insert(owner.fences.begin(), owner.fences.end());
-      }
-    }
-  }
-  absl::btree_set<SessionFence> fences;
-  for (const pid_t process_id : process_ids) {
-    if (is_reused_id(process_id)) continue;
-    for (auto entry = fence_counts_.lower_bound({process_id, {}});
-         entry != fence_counts_.end() && entry->first.first == process_id; ++entry) {
-      if (std::cmp_greater(entry->second, closed_fences.count(entry->first)))
-        fences.insert(entry->first.second);
-    }
-  }
-  return fences;
-}
-
-void LockTable::collect_file_fences(InodeId inode_id, absl::btree_set<SessionFence>& fences) const {
-  for (auto entry = owners_.lower_bound({inode_id, {}});
-       entry != owners_.end() && entry->first.inode_id == inode_id; ++entry) {
-    for (const auto& [process_id, fence] : entry->second.fences) fences.insert(fence);
-  }
-}
-
-std::vector<pid_t> LockTable::list_holder_process_ids() const {
-  std::vector<pid_t> process_ids;
-  process_ids.reserve(fence_counts_.size());
-  for (const auto& [fence, count] : fence_counts_) process_ids.push_back(fence.first);
-  return process_ids;
 }
 
 std::vector<LockTable::OwnerKey> LockTable::list_owners(InodeId inode_id, uint64_t handle_id) const {

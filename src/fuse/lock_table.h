@@ -7,7 +7,6 @@
 #include <map>
 
 #include "client/namespace/namespace_client.h"
-#include "fuse/lock_records.h"
 
 namespace ridge {
 
@@ -19,12 +18,12 @@ namespace ridge {
 // time. An unlock that fails in an outage is repeated until the shard has it.
 class LockTable {
  public:
-  LockTable(NamespaceClient& names, LockRecords& records) : names_(names), records_(records) {}
+  explicit LockTable(NamespaceClient& names) : names_(names) {}
 
   // A conflict is kWouldBlock. If `is_abandoned` returns true before the result is known, or the outcome
   // stays unknown, the owner's locks return to their earlier state. Do not cancel it.
-  // `process_ids` are the processes that the lock fences.
-  Task<Status> try_lock(InodeId inode_id, uint64_t handle_id, FileLock lock, std::vector<pid_t> process_ids,
+  // The loss of the lock fails the reads of `user_id`.
+  Task<Status> try_lock(InodeId inode_id, uint64_t handle_id, FileLock lock, uint32_t user_id,
                         std::function<bool()> is_abandoned);
   Task<Status> unlock_range(InodeId inode_id, FileLock lock);
   // Releases a new flock, unless its owner has made another successful request for it. Returns false then.
@@ -43,25 +42,7 @@ class LockTable {
   bool has_other_holder(InodeId inode_id, uint64_t handle_id, uint64_t owner_id) const;
   bool has_exclusive_flock(InodeId inode_id, uint64_t handle_id) const;
 
-  bool has_fences() const { return !fence_counts_.empty(); }
-  std::vector<SessionFence> list_all_fences() const;
-  // Returns the fences of the locks that were taken for one of `process_ids`.
-  absl::btree_set<SessionFence> list_fences(std::span<const pid_t> process_ids,
-                                            bool skips_closed_handles = false) const;
-  // A closed handle keeps its locks until the changes that they guard are saved.
-  void add_closed_handle(InodeId inode_id, uint64_t handle_id) {
-    closed_handles_.emplace(inode_id, handle_id);
-  }
-  void remove_closed_handle(InodeId inode_id, uint64_t handle_id) {
-    closed_handles_.erase({inode_id, handle_id});
-  }
-  // Adds the fences of the locks on the file to `fences`.
-  void collect_file_fences(InodeId inode_id, absl::btree_set<SessionFence>& fences) const;
-  std::vector<pid_t> list_holder_process_ids() const;
-
  private:
-  using ProcessFence = std::pair<pid_t, SessionFence>;
-
   struct OwnerKey {
     OwnerKey(InodeId id, const FileLock& lock) : inode_id(id), kind(lock.kind), owner_id(lock.owner_id) {}
     auto operator<=>(const OwnerKey&) const = default;
@@ -78,9 +59,7 @@ class LockTable {
     absl::btree_map<uint64_t, RangeList>
         ranges_by_handle;  // Disjoint. A failed request leaves an empty list.
     RangeList exclusive_ranges;
-    absl::btree_set<ProcessFence> fences;   // Cleared with the last locked range.
     std::deque<FileLock> pending_releases;  // The unlocks and downgrades that the shard has not confirmed.
-    std::string record_path;                // Of LockRecords. It exists while `fences` is not empty.
     bool is_retrying = false;
     bool is_relocked = false;  // The last successful flock found the lock already held by this owner.
     uint32_t reference_count = 0;
@@ -90,26 +69,19 @@ class LockTable {
   class OwnerReference;
 
   std::vector<OwnerKey> list_owners(InodeId inode_id, uint64_t handle_id) const;
-  void add_fence(Owner& owner, const ProcessFence& fence);
-  void remove_fence(Owner& owner, ProcessFence fence);
-  // True only if the id is known to belong to another process than at its last lock.
-  bool is_reused_id(pid_t process_id) const;
   // The caller holds the owner's mutex.
   Task<Status> send_pending_releases(const OwnerReference& owner);
   Task<Status> release_range(const OwnerReference& owner, FileLock lock);
   Task<> retry_pending_releases(OwnerKey key);
 
   NamespaceClient& names_;
-  LockRecords& records_;
-  absl::btree_set<std::pair<InodeId, uint64_t>> closed_handles_;
-  absl::btree_map<ProcessFence, uint64_t> fence_counts_;        // The number of owners with each fence.
-  absl::btree_map<SessionFence, uint64_t> total_fence_counts_;  // The sums over all processes.
-  absl::btree_map<pid_t, uint64_t> pidfd_inodes_;               // Of the processes in `fence_counts_`.
   std::map<OwnerKey, Owner> owners_;
   TaskGroup retry_tasks_;
 };
 
 // The kernel has checked that the descriptor permits the lock.
-inline Credentials make_lock_credentials() { return {.is_prechecked = true}; }
+inline Credentials make_lock_credentials(uint32_t user_id = 0) {
+  return {.user_id = user_id, .is_prechecked = true};
+}
 
 }  // namespace ridge

@@ -10,11 +10,12 @@
 #include <latch>
 #include <thread>
 
+#include "client/namespace/lock_inheritance.h"
 #include "fuse/host_requirements.h"
+#include "fuse/mount_identity.h"
 #include "fuse/operations.h"
 #include "fuse/private_mount.h"
 #include "fuse/session.h"
-#include "fuse/system_call.h"
 #include "runtime/real/real_runtime.h"
 
 namespace ridge {
@@ -29,6 +30,7 @@ constexpr auto kFuseOptions = std::to_array<std::string_view>(
 
 // How long the requests that were running at the unmount may take to finish.
 constexpr Duration kDrainTimeout = 5s;
+constexpr Duration kInheritanceTimeout = 2s;
 constexpr Duration kWriteBackTimeout = 60s;
 constexpr size_t kMaxNotificationThreadCount = 64;
 constexpr size_t kMaxRefreshThreadCount = 16;
@@ -88,9 +90,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, PageWatchd
                        .session = session,
                        .refresher = refresher,
                        .notification_threads = notification_threads,
-                       .page_watchdog = watchdog,
-                       .lock_records = LockRecords(options.mount_point)};
-  co_await context.fence_finder.load_lost_locks(context.lock_records);
+                       .page_watchdog = watchdog};
   if (options.uses_directory_aliases) context.directory_nodes.enable_aliases();
   context.defers_creates = options.client.defers_creates;
   Event stopped;
@@ -98,7 +98,14 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, PageWatchd
   TaskGroup tasks;
   tasks.spawn(stop_on_signal(stopped));
   RIDGE_CO_TRY(session.mount(options, make_operations(), context));
-  context.lock_records.set_device_id(read_device_id(options.mount_point));
+  RIDGE_CO_ASSIGN(const MountIdentity identity, identify_mount(options.mount_point));
+  client.get_namespace().set_mount_identity(identity);
+  const LockInheritance inheritance(client.get_shard_caller(), identity.location_id,
+                                    std::bind_front(may_mount_be_in_use, identity),
+                                    std::bind_front(save_all_changes, std::ref(context)));
+  // Later, only changes wait for a shard that has not answered.
+  std::ignore =
+      co_await client.get_shard_caller().get_lock_fences().wait_for_inherited_holders(kInheritanceTimeout);
   tasks.spawn(hold_private_mount(context, options.mount_point));
   tasks.spawn(store_result(session.serve(report_ready), status, &stopped));
   co_await stopped.wait();

@@ -12,7 +12,6 @@
 #include "fuse/bounded_cache.h"
 #include "fuse/directory_nodes.h"
 #include "fuse/directory_placer.h"
-#include "fuse/fence_finder.h"
 #include "fuse/inode_refresher.h"
 #include "fuse/load_recorder.h"
 #include "fuse/lock_table.h"
@@ -31,9 +30,6 @@ class FuseSession;
 
 // For an open by the InodeRefresher. HandleTable starts at 1.
 inline constexpr uint64_t kNoHandleId = 0;
-
-// Stands for the descriptor table of a request that names none, as a write-back does.
-inline constexpr uint64_t kUnknownOwnerId = 0;
 
 // The open files or directories of the kernel. A request that outlives the release shares its handle.
 template <typename Handle>
@@ -56,12 +52,8 @@ struct FileHandle {
   OpenFile file;
   // O_SYNC or O_DSYNC. A copy request, unlike a write, does not carry the flags.
   bool is_synchronous = false;
-  bool is_flushed = false;  // One of its descriptors was closed.
+  bool may_have_lost_lock = false;  // The mount had a lost lock at the last close of a descriptor.
   pid_t opening_thread_id = 0;
-  pid_t opening_process_id = 0;  // Only for a writable handle.
-  pid_t faulting_thread_id = 0;  // The last that read pages through this handle.
-  // The descriptor tables that have written through this handle, by owner id.
-  absl::btree_set<uint64_t> writer_ids;
   InodeId leased_inode_id{};      // The id of `file` changes if a deferred create finds its name taken.
   bool has_failed_write = false;  // True if a write has failed, and no truncation has followed.
   Semaphore write_mutex{1};       // The kernel sends all requests of one asynchronous write at once.
@@ -92,10 +84,6 @@ struct PrivateMountState {
   Condition changed;
 };
 
-struct MountContext;
-// A FenceFinder::HandleLister.
-FenceFinder::OwnHandles list_own_handles(const MountContext& context, pid_t process_id);
-
 // The state of a mount.
 struct MountContext {
   Client& client;
@@ -103,7 +91,6 @@ struct MountContext {
   InodeRefresher& refresher;
   ThreadPool& notification_threads;
   PageWatchdog& page_watchdog;
-  LockRecords lock_records;
 
   PageCache page_cache{client, session, refresher, notification_threads, page_watchdog};
   PrivateMountState private_mount;
@@ -117,7 +104,6 @@ struct MountContext {
   bool defers_creates = false;
   StreamDetector read_streams;
   HandleTable<FileHandle> files;
-  absl::btree_set<std::pair<InodeId, uint64_t>> read_write_handle_ids;  // Those of `files` with O_RDWR.
   // The writable ones whose open(2) may still send its truncation: an inode, the opening thread and a handle
   // id.
   absl::btree_set<std::tuple<InodeId, pid_t, uint64_t>, std::greater<>> unused_handle_ids;
@@ -125,17 +111,14 @@ struct MountContext {
   LookupPrefetcher prefetcher{client.get_namespace(), std::bind_front(&Client::prefetch_file, &client)};
   // When each thread last read the start of a file.
   BoundedCache<pid_t, TimePoint> file_read_times;
-  LockTable locks{client.get_namespace(), lock_records};
-  FenceFinder fence_finder{locks, notification_threads, std::bind_front(list_own_handles, std::cref(*this))};
-  // For each descriptor table, the handles that it has written and not closed since, by their ids. Those of
-  // kUnknownOwnerId stay until their release has saved them.
-  absl::flat_hash_map<uint64_t, absl::btree_map<uint64_t, std::weak_ptr<FileHandle>>> unflushed_handles;
+  LockTable locks{client.get_namespace()};
   // One for each change that is still running although its caller was killed. It is set when the change ends.
   std::vector<std::shared_ptr<Event>> abandoned_changes;
   // The nodes of the abandoned requests that may still release a lock. `unlock_finished` reports changes.
   absl::btree_multiset<NodeId> abandoned_node_ids;
   // The files whose locks a close is releasing.
   absl::btree_multiset<InodeId> unlocking_inode_ids;
+  size_t lost_lock_release_count = 0;  // Those of them with FileHandle::may_have_lost_lock.
   Condition unlock_finished;
   // The files for which announce_close() is in effect.
   absl::btree_multiset<InodeId> closing_inode_ids;

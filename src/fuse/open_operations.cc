@@ -25,10 +25,7 @@ void register_file(const Request& request, OpenFile file, const ContentLease& le
   const auto handle = std::make_shared<FileHandle>(std::move(file), (info.flags & O_DSYNC) != 0);
   handle->leased_inode_id = lease.inode_id;
   handle->opening_thread_id = request.get_thread_id();
-  if ((info.flags & O_ACCMODE) != O_RDONLY)
-    handle->opening_process_id = read_process_id(request.get_thread_id());
   info.fh = context.files.add(handle);
-  if ((info.flags & O_ACCMODE) == O_RDWR) context.read_write_handle_ids.emplace(lease.inode_id, info.fh);
   info.keep_cache = context.page_cache.may_keep_pages(handle->file.get_inode_id());
   info.direct_io = 1;
 }
@@ -118,8 +115,6 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
     co_return co_await open_created_file(request, *create, info);
   }
   request.mark_as_repeatable();
-  // If the previous close ends a lock fence, this handle must not extend it.
-  co_await wait_for_lock_releases(request.get_context(), inode_id);
   Credentials credentials = request.get_credentials();
   if ((info.flags & kExecuteFlag) != 0) {
     RIDGE_CO_TRY(
@@ -130,11 +125,6 @@ Task<Status> handle_open(Request& request, InodeId inode_id, fuse_file_info info
   co_await context.refresher.cache_directory();
   const uint64_t recall_count = context.page_cache.get_recall_count();
   RIDGE_CO_ASSIGN(OpenFile file, co_await request.get_client().open_file(credentials, inode_id, info.flags));
-  // The mark of a refused mapped store needs a generation from before the loss of the lock.
-  if ((info.flags & O_ACCMODE) == O_RDWR && context.fence_finder.has_fences()) {
-    auto fences = context.fence_finder.list_fences(request.get_thread_id(), /*is_change=*/false);
-    RIDGE_CO_TRY(co_await file.check_lock_fences(std::move(fences)));
-  }
   RIDGE_CO_ASSIGN(ContentLease lease, co_await lease_contents(request, file, info, recall_count));
   // The kernel has the size, mode and owner of a lookup before the open.
   lease.has_changed |= context.refresher.has_reported_other_permissions(file.get_cached_attributes());
@@ -279,7 +269,6 @@ Task<Result<std::optional<Attributes>>> truncate_opened_file(Request& request, I
   const auto handle = context.files.get(std::get<2>(*entry));
   context.unused_handle_ids.erase(entry);
   RIDGE_CO_TRY(co_await clear_set_id_bits(request, handle->file));
-  request.attach_lock_fences(handle->file, context.fence_finder.list_fences(thread_id, /*is_change=*/true));
   RIDGE_CO_TRY(co_await handle->file.truncate_on_open());
   co_return handle->file.get_cached_attributes();
 }
@@ -290,7 +279,6 @@ void record_handle_use(MountContext& context, const FileHandle& handle, uint64_t
 
 std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id) {
   auto handle = context.files.remove(handle_id);
-  context.read_write_handle_ids.erase({handle->leased_inode_id, handle_id});
   record_handle_use(context, *handle, handle_id);
   context.page_cache.remove_file(handle->leased_inode_id, handle->file.is_writable());
   return handle;

@@ -30,17 +30,13 @@ Task<Result<std::optional<Attributes>>> truncate_opened_file(Request& request, I
 void record_handle_use(MountContext& context, const FileHandle& handle, uint64_t handle_id);
 std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id);
 
-// After its close of a locked file, a process must not be fenced for having that file open.
-void forget_closed_descriptor(const Request& request, InodeId inode_id);
-// The kernel writes pages back through any writable handle, so these are the fences of all that may be
-// mapped.
-std::vector<SessionFence> list_write_back_fences(MountContext& context, InodeId inode_id);
+// Returns when the earlier writes and mapped stores into all files are saved or discarded.
+Task<> save_all_changes(MountContext& context);
 // Releases the POSIX locks that `owner_id` has on the file, as each close(2) does.
 Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id);
 // For a close(2) that may be the last of a description with locks. Conflicting lock requests on all clients
-// wait until its RELEASE is handled, or has not followed. It first saves the writes of `owner_id`, which the
-// RELEASE does not name.
-Task<> announce_close(const Request& request, InodeId inode_id, uint64_t owner_id);
+// wait until its RELEASE is handled, or has not followed.
+Task<> announce_close(const Request& request, FileHandle& handle);
 // Releases the locks that belong to the open file description: those of flock(2) and F_OFD_SETLK.
 Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t handle_id);
 // Waits until no release_handle_locks() is running for the file.

@@ -114,8 +114,6 @@ Credentials Request::get_credentials() const {
   // A thread gains and drops capabilities without a change of its ids, so they are not cached.
   if (caller_.uid != 0 && request_ != nullptr)
     credentials.linux_capabilities = read_linux_capabilities(caller_.pid);
-  if (kind_ == Kind::kChange)
-    credentials.lock_fences = context_.fence_finder.list_fences(caller_.pid, /*is_change=*/true);
   return credentials;
 }
 
@@ -214,6 +212,17 @@ Task<Status> Request::run_until_set(Task<Status> task, const bool& should_cancel
   if (!should_cancel) group.spawn(store_status(std::move(task), status, state_changed_));
   while (!status && !should_cancel) co_await state_changed_.wait();
   co_return status.value_or(Error{ErrorCode::kInterrupted, "a signal interrupted the wait"});
+}
+
+// The release needs the requests of write-backs and of the mount's own threads. It can also need a kernel
+// lock that the caller holds.
+Task<Status> Request::wait_for_lost_lock_releases() {
+  constexpr Duration kReleaseTimeout = 2s;
+  if (caller_.pid == 0 || context_.refresher.is_refresh_thread(caller_.pid)) co_return {};
+  for (const TimePoint deadline = get_time() + kReleaseTimeout; context_.lost_lock_release_count > 0;) {
+    if (!co_await context_.unlock_finished.wait_until(deadline)) break;
+  }
+  co_return {};
 }
 
 void Request::mark_as_lock_change(bool is_lock_wait) {

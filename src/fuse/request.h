@@ -30,14 +30,11 @@ class Request {
   Client& get_client() const { return context_.client; }
   NamespaceClient& get_namespace() const { return context_.client.get_namespace(); }
   pid_t get_thread_id() const { return caller_.pid; }
+  uint32_t get_user_id() const { return caller_.uid; }
   bool is_from_root() const { return caller_.uid == 0; }
   // Returns the node that the request addresses. For a request on a name, that is the directory.
   NodeId get_node_id() const { return node_id_; }
   Credentials get_credentials() const;
-  // The changes through `file` carry `fences` until this request ends.
-  void attach_lock_fences(OpenFile& file, const std::vector<SessionFence>& fences) {
-    fence_scope_ = file.add_lock_fences(fences);
-  }
   // Null once the reply is sent.
   fuse_req_t get_native_handle() const { return request_; }
 
@@ -79,6 +76,8 @@ class Request {
   Task<Status> run_until_abandoned(Task<Status> task) {
     return run_until_set(std::move(task), is_abandoned_);
   }
+  // close(2) returns before the release of its lost lock, which would fail the process's next call.
+  Task<Status> wait_for_lost_lock_releases();
 
  private:
   enum class Kind : uint8_t { kChange, kRepeatable, kPageFault, kLockChange, kLockWait };
@@ -106,7 +105,6 @@ class Request {
   bool is_interrupted_ = false;
   bool is_abandoned_ = false;
   bool is_in_abandoned_nodes_ = false;
-  std::shared_ptr<const void> fence_scope_;
   Condition state_changed_;
   std::shared_ptr<Event> change_finished_;  // The entry in MountContext::abandoned_changes, or null.
   TaskGroup interrupt_monitor_;
@@ -123,6 +121,10 @@ template <typename... Parameters>
 Task<> run_request(fuse_req_t native_request, Task<Status> (*handler)(Request&, Parameters...),
                    std::type_identity_t<Parameters>... arguments) {
   Request request(native_request);
+  if (request.get_context().lost_lock_release_count > 0) {
+    const Status status = co_await request.run_until_abandoned(request.wait_for_lost_lock_releases());
+    if (!status) co_return request.finish(status);
+  }
   if (const auto create =
           request.get_context().pending_creates.find_running_create(InodeId{request.get_node_id()}))
     co_await create->finished.wait();

@@ -60,24 +60,6 @@ std::optional<uint64_t> find_cpu_time_if_runnable(pid_t thread_id) {
 
 }  // namespace
 
-std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::path& path) {
-  std::vector<std::filesystem::path> paths;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
-       entry.increment(error))
-    paths.push_back(entry->path());
-  return paths;
-}
-
-std::vector<pid_t> list_process_ids() {
-  std::vector<pid_t> process_ids;
-  for (const std::filesystem::path& path : list_proc_directory("/proc")) {
-    const auto process_id = static_cast<pid_t>(std::strtol(path.filename().c_str(), nullptr, 10));
-    if (process_id > 0) process_ids.push_back(process_id);
-  }
-  return process_ids;
-}
-
 dev_t read_device_id(const std::string& path) {
   struct statx status{};
   ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);
@@ -168,52 +150,6 @@ Task<> wait_for_call_return(pid_t thread_id) {
     const std::optional<uint64_t> previous_cpu_time_ns = std::exchange(cpu_time_ns, find_cpu_time(thread_id));
     idle_count = is_active || cpu_time_ns != previous_cpu_time_ns ? 0 : idle_count + 1;
   }
-}
-
-// The format is that of proc_pid_status(5).
-std::vector<pid_t> read_lineage(pid_t thread_id, size_t max_count) {
-  std::vector<pid_t> process_ids;
-  const pid_t first_thread_id = thread_id;
-  while (thread_id != 0 && process_ids.size() < max_count) {
-    std::ifstream status(fmt::format("/proc/{}/status", std::exchange(thread_id, 0)));
-    for (std::string line; std::getline(status, line);) {
-      const auto parse_id = [&line] { return std::stoi(line.substr(line.find(':') + 1)); };
-      if (line.starts_with("Tgid:")) process_ids.push_back(parse_id());
-      if (line.starts_with("PPid:")) thread_id = parse_id();
-    }
-  }
-  if (process_ids.empty() && (first_thread_id == 0 || ::getpgid(first_thread_id) >= 0)) return {0};
-  return process_ids;
-}
-
-// An exiting thread releases its memory before its descriptors.
-bool is_exiting(pid_t thread_id) {
-  const std::string status = read_status(thread_id);
-  return !status.empty() && status.find("\nVmSize:") == std::string::npos;
-}
-
-pid_t read_process_id(pid_t thread_id) {
-  const std::vector<pid_t> process_ids = read_lineage(thread_id, 1);
-  return process_ids.empty() ? 0 : process_ids.front();
-}
-
-// The format is that of proc_pid_maps(5).
-bool has_file_mapping(pid_t thread_id, InodeId inode_id, bool must_be_writable) {
-  std::ifstream file(fmt::format("/proc/{}/maps", thread_id));
-  for (std::string line; std::getline(file, line);) {
-    std::string ignored_field;
-    std::string permissions;
-    uint64_t number = 0;
-    std::istringstream(line) >> ignored_field >> permissions >> ignored_field >> ignored_field >> number;
-    if (InodeId{number} == inode_id &&
-        (!must_be_writable || (permissions.ends_with('s') && permissions[1] == 'w')))
-      return true;
-  }
-  return false;
-}
-
-bool is_same_process(pid_t thread_id, pid_t other_thread_id) {
-  return ::access(fmt::format("/proc/{}/task/{}", thread_id, other_thread_id).c_str(), F_OK) == 0;
 }
 
 Task<bool> is_lookup_retried(pid_t thread_id) {

@@ -6,8 +6,8 @@
 #include <sys/types.h>
 
 #include <array>
-#include <filesystem>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "protocol/namespace_types.h"
@@ -16,9 +16,6 @@
 
 namespace ridge {
 
-// The result is incomplete if the directory's process ends, and empty if the mount may not inspect it.
-std::vector<std::filesystem::path> list_proc_directory(const std::filesystem::path& path);
-std::vector<pid_t> list_process_ids();
 // Returns zero on failure. It sends no request to the file system.
 dev_t read_device_id(const std::string& path);
 
@@ -51,23 +48,6 @@ Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids);
 // For a call that has at most a request left that the mount answers at once. Waits, for at most 10 s, until
 // the thread stays asleep or has had more CPU time than the rest of the call needs.
 Task<> wait_for_call_return(pid_t thread_id);
-
-// Returns the ids of the thread's process and of its ancestors, at most `max_count` in all. Empty if the
-// thread has ended. All threads that /proc does not show, as those outside the mount's PID namespace, count
-// as process 0.
-std::vector<pid_t> read_lineage(pid_t thread_id, size_t max_count = 64);
-
-// Returns zero if the thread has ended or is outside the mount's PID namespace.
-pid_t read_process_id(pid_t thread_id);
-// True also for a zombie.
-bool is_exiting(pid_t thread_id);
-
-// False also if the mount may not inspect the thread. It blocks while the process changes its mappings.
-// Without `must_be_writable`, private and read-only mappings count too.
-bool has_file_mapping(pid_t thread_id, InodeId inode_id, bool must_be_writable);
-
-// False also if one of the threads has ended or is outside the mount's PID namespace.
-bool is_same_process(pid_t thread_id, pid_t other_thread_id);
 
 // True if the thread's system call repeats its path lookup once after ESTALE. False if it is not known to.
 Task<bool> is_lookup_retried(pid_t thread_id);

@@ -11,11 +11,11 @@ constexpr size_t kMaxConfirmationCount = 16384;
 
 }  // namespace
 
-Task<Status> FenceChecker::confirm_fences(const RequestHeader& header, uint64_t key_id) {
+Task<Status> FenceChecker::confirm_fences(const RequestHeader& header) {
   if (RIDGE_IS_BUG_PLANTED("lock-fence-ignores-other-shards")) co_return {};
-  const std::vector<SessionFence>& fences = header.credentials.lock_fences;
+  const std::vector<SessionFence>& fences = header.lock_fences;
   const auto needs_confirmation = [&](const SessionFence& fence) {
-    const auto entry = expiry_times_.find({header.session_id, fence});
+    const auto entry = expiry_times_.find(fence);
     return fence.shard_id != shard_id_ && (entry == expiry_times_.end() || entry->second <= get_time());
   };
   const TimePoint deadline = get_time() + validity_period_;
@@ -27,18 +27,17 @@ Task<Status> FenceChecker::confirm_fences(const RequestHeader& header, uint64_t 
       co_return make_error(ErrorCode::kInvalidArgument, "a lock fence names the unknown shard {}",
                            fence->shard_id);
     const TimePoint start_time = get_time();
-    const ConfirmIncarnationRequest request{header.session_id, key_id, fence->incarnation};
+    const ConfirmFenceRequest request{header.session_id, *fence};
     const std::optional<Result<EmptyReply>> reply =
         co_await with_timeout(deadline - start_time, connection_.call_shard(fence->shard_id, request));
     if (reply && reply->has_error_code(ErrorCode::kIo)) co_return make_lost_lock_error();
     if (!reply || !*reply || get_time() >= deadline) {
-      co_return make_error(ErrorCode::kBusy,
-                           "metadata shard {} has not confirmed a lock of the calling process",
+      co_return make_error(ErrorCode::kBusy, "metadata shard {} has not confirmed a lock of this client",
                            fence->shard_id);
     }
     if (expiry_times_.size() >= kMaxConfirmationCount)
       absl::erase_if(expiry_times_, [start_time](const auto& entry) { return entry.second <= start_time; });
-    expiry_times_[{header.session_id, *fence}] = start_time + validity_period_;
+    expiry_times_[*fence] = start_time + validity_period_;
   }
 }
 

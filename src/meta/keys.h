@@ -26,11 +26,16 @@ enum class KeyPrefix : uint8_t {
   kQuotaTable = 'q',
   kLeaseRecord = 'r',
   kSession = 's',
+  kExtended = 't',  // An ExtendedKey follows.
   kNameReservations = 'v',
   kContentLeaseHolder = 'w',
   kXattr = 'x',
   kChangeBatch = 'y',
   kChangeLogState = 'z',
+};
+
+enum class ExtendedKey : uint8_t {
+  kLockHolder = 'l',
 };
 
 }  // namespace ridge

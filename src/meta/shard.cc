@@ -5,6 +5,7 @@
 #include "meta/ancestor_checker.h"
 #include "meta/audit_scope.h"
 #include "meta/intent_locks.h"
+#include "meta/lock_holders.h"
 #include "meta/quota/quota_enforcer.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
@@ -27,6 +28,7 @@ Shard::Shard(Leadership& leadership, ClusterConnection& connection, const ShardO
       intent_locks_(std::make_unique<IntentLocks>()),
       ancestor_checker_(std::make_unique<AncestorChecker>(*this)),
       sessions_(std::make_unique<SessionTable>(leadership, options_)),
+      lock_holders_(std::make_unique<LockHolders>(*this)),
       capabilities_(cluster_secret),
       receipts_(cluster_secret),
       audit_log_(leadership) {
@@ -72,10 +74,12 @@ Result<std::string> Shard::execute_mutation(RequestContext& context, const Reque
     return std::move(*stored);
   }
   is_replay = false;
-  const bool has_lost_lock = header.required_incarnation != 0 &&
-                             header.required_incarnation != session->incarnation &&
-                             !RIDGE_IS_BUG_PLANTED("no-lock-fence");
-  Result<std::string> result = has_lost_lock ? make_lost_lock_error() : body(context);
+  const auto is_lost = [this](const SessionFence& fence) {
+    return fence.shard_id == id_ && !lock_holders_->check_fence(fence) &&
+           !RIDGE_IS_BUG_PLANTED("no-lock-fence");
+  };
+  Result<std::string> result =
+      std::ranges::any_of(header.lock_fences, is_lost) ? make_lost_lock_error() : body(context);
   if (result || !is_transient_error(result.error().code)) {
     sessions_->store_result(*session, header, result);
     if (const auto scope = audit_scopes_.find(&header); scope != audit_scopes_.end()) {
@@ -114,8 +118,8 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
   if (is_mutation) co_await leadership_.wait_for_capacity();
 
   for (std::optional<TimePoint> deadline;;) {
-    if (is_mutation && !header.credentials.lock_fences.empty())
-      fence_status = co_await fence_checker_.confirm_fences(header, caller.key_id);
+    if (is_mutation && !header.lock_fences.empty())
+      fence_status = co_await fence_checker_.confirm_fences(header);
     inodes_.trim_cache();
     RequestContext context{leadership_.begin_transaction(), caller, header.session_id,
                            get_runtime().get_wall_time()};

@@ -28,6 +28,7 @@ namespace ridge {
 class AncestorChecker;
 class AuditScope;
 class IntentLocks;
+class LockHolders;
 class QuotaEnforcer;
 class SessionTable;
 
@@ -66,6 +67,7 @@ class Shard {
   InodeTable& get_inodes() { return inodes_; }
   LeaseTable& get_leases() { return leases_; }
   SessionTable& get_sessions() { return *sessions_; }
+  LockHolders& get_lock_holders() { return *lock_holders_; }
   OpenTable& get_opens() { return opens_; }
   FileReadTable& get_file_reads() { return file_reads_; }
   IntentLocks& get_intent_locks() { return *intent_locks_; }
@@ -158,6 +160,7 @@ class Shard {
   AcknowledgementGate* acknowledgement_gate_ = nullptr;
   Status admission_status_;
   std::unique_ptr<SessionTable> sessions_;
+  std::unique_ptr<LockHolders> lock_holders_;
   CapabilityAuthority capabilities_;
   ReceiptAuthority receipts_;
   AuditLog audit_log_;

@@ -258,12 +258,13 @@ struct SetXattrRequest {
 };
 
 struct SetLockReply {
-  // Of the session on this shard. It changes when the session resumes after expiry.
-  uint64_t incarnation = 0;
-  bool holds_locks = false;  // The session has a lock on the inode after the request.
+  SessionFence fence;
+  bool holds_locks = false;  // The session has a lock on the inode after the request, or a lost one.
+  bool was_lost = false;     // The request has released a lost lock.
 };
 
-// A mutation that takes, converts or releases a lock. A conflict is kWouldBlock.
+// A mutation that takes, converts or releases a lock. A conflict is kWouldBlock. Conflicting locks of expired
+// sessions become lost. A session with a lost lock on the file gets kIo for any request but a release.
 struct SetLockRequest {
   static constexpr MethodId kMethod = 425;
   static constexpr Role kMinimumRole = Role::kUser;
@@ -272,6 +273,30 @@ struct SetLockRequest {
   RequestHeader header;
   InodeId inode_id{};
   FileLock lock;
+  uint64_t holder_id = 0;  // Of the client's earlier locks on the file, or zero.
+  MountIdentity mount;
+};
+
+struct LockHolder {
+  SessionFence fence;
+  MountIdentity mount;
+  std::optional<uint32_t> user_id;  // Of the lock owners, if all had the same.
+  bool holds_locks = false;         // Lost ones count.
+};
+
+struct ListLockHoldersReply {
+  std::vector<LockHolder> holders;
+};
+
+// A read. It lists the other sessions with MountIdentity::location_id. A user key sees only those of its
+// user's keys, and any other key only those of such keys.
+struct ListLockHoldersRequest {
+  static constexpr MethodId kMethod = 424;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = ListLockHoldersReply;
+
+  RequestHeader header;
+  uint64_t location_id = 0;
 };
 
 // A read. The session may be about to release locks on the file, so a SetLockRequest that has a conflict
@@ -294,7 +319,8 @@ struct TestLockReply {
 };
 
 // A read. The reply is delayed, for a few seconds at most, while it would have `is_unconfirmed`. With
-// `should_wait`, it is delayed while there is any conflict, and no holder is asked to confirm.
+// `should_wait`, it is delayed while there is any conflict, and no holder is asked to confirm. Without it, a
+// reply with no conflict makes the conflicting locks of expired sessions lost.
 struct TestLockRequest {
   static constexpr MethodId kMethod = 426;
   static constexpr Role kMinimumRole = Role::kUser;
@@ -314,7 +340,6 @@ struct LockCheckId {
 
 struct ConfirmLocksReply {
   LockCheckId check_id;
-  uint64_t incarnation = 0;  // Of the session when the request arrived.
 };
 
 // A long poll that a client repeats while it may hold a lock on the shard. It proves that the client ran

@@ -13,7 +13,7 @@
 
 namespace ridge {
 
-// A client reports at this interval. It loses its locks after ShardOptions::session_timeout.
+// A client reports at this interval. Others may take its locks after ShardOptions::session_timeout.
 inline constexpr Duration kKeepAliveInterval = 3s;
 // A request's sequence number is less than this far above its acknowledged_sequence.
 inline constexpr uint64_t kSequenceWindow = 16384;
@@ -22,12 +22,22 @@ inline constexpr size_t kMaxOpenFileCount = 1 << 20;
 // Each thread of a metadata node serves KeepAliveRequest here, for all of its shards.
 inline constexpr Route kSessionRoute{UINT32_MAX - 2};
 
-// The incarnation of a client's session on one shard in which a process took a lock.
+// Stands for the locks that a session has on one shard. It is invalid from the loss of one of them on. Their
+// release yields the next fence.
 struct SessionFence {
   ShardId shard_id{};
-  uint64_t incarnation = 0;
+  SessionId session_id{};
+  uint64_t holder_id = 0;  // Random. It changes if the shard has forgotten the session's locks.
+  uint64_t recovery_count = 0;
 
   auto operator<=>(const SessionFence&) const = default;
+};
+
+// All members are zero for a client that is no mount.
+struct MountIdentity {
+  uint64_t location_id = 0;  // A hash of the host's boot id and the mount point.
+  uint64_t device_id = 0;
+  uint64_t entry_id = 0;  // Distinguishes the mounts that have had `device_id`. Zero if it is unknown.
 };
 
 // A line of a user namespace's uid_map or gid_map, in the ids of the store.
@@ -55,8 +65,6 @@ struct Credentials {
   std::vector<uint32_t> supplementary_group_ids;
   // The caller has made the POSIX permission checks, as the kernel does for a `default_permissions` mount.
   bool is_prechecked = false;
-  // Of the calling process. A shard refuses a mutation once one of these sessions has expired.
-  std::vector<SessionFence> lock_fences;
   LinuxCapabilities linux_capabilities;
   // The supplementary groups are unknown, and the caller's kernel has checked the request with them.
   bool has_prechecked_groups = false;
@@ -91,9 +99,8 @@ struct RequestHeader {
   // Wall time of the first attempt. A shard refuses, with kSessionExpired, a request that is as old as one
   // whose stored result it has discarded without an acknowledgement.
   uint64_t issue_time_s = 0;
-  // If not zero, the mutation depends on a lock that was taken in this incarnation of the session
-  // (SetLockReply). A shard refuses it with kIo if the session has expired since.
-  uint64_t required_incarnation = 0;
+  // A shard refuses the mutation with kIo if one of these is invalid.
+  std::vector<SessionFence> lock_fences;
   // If not zero, the client has added the name that the request creates to this name set (lease_messages.h),
   // whose lease therefore is not recalled.
   uint64_t name_set_id = 0;
@@ -120,8 +127,8 @@ inline uint64_t get_wall_time_s() {
 
 inline Error make_lost_lock_error() {
   return {ErrorCode::kIo,
-          "the client's session expired while it held a lock; close all descriptors of the locked file "
-          "on this client, and open it again"};
+          "another owner has taken a lock while this client was silent; release it, or end the process that "
+          "holds it"};
 }
 
 // True for errors that changed nothing, and after which the same request may still be executed.
@@ -182,29 +189,14 @@ struct ReportCloseRequest {
   uint64_t close_report_count = 0;  // Of the session, including this one.
 };
 
-struct GetIncarnationReply {
-  uint64_t incarnation = 0;
-};
-
-// Opens, renews or resumes the session, and returns its incarnation. Safe to retry.
-struct GetIncarnationRequest {
-  static constexpr MethodId kMethod = 403;
+// Fails with kIo if `fence` is invalid. Otherwise its locks last for another session timeout. Safe to retry.
+struct ConfirmFenceRequest {
+  static constexpr MethodId kMethod = 423;
   static constexpr Role kMinimumRole = Role::kUser;
-  using Reply = GetIncarnationReply;
-
-  RequestHeader header;
-};
-
-// Renews a client's session for another shard. It fails with kIo unless the session is active, belongs to
-// `key_id` and has `incarnation`. Safe to retry.
-struct ConfirmIncarnationRequest {
-  static constexpr MethodId kMethod = 409;
-  static constexpr Role kMinimumRole = Role::kServer;
   using Reply = EmptyReply;
 
-  SessionId session_id{};
-  uint64_t key_id = 0;
-  uint64_t incarnation = 0;
+  SessionId session_id{};  // That depends on the fence.
+  SessionFence fence;
 };
 
 struct GetMinimumIssueTimeReply {

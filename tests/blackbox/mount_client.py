@@ -9,7 +9,6 @@ from pathlib import Path, PurePosixPath
 
 from contents import BLOCK_BYTES, decode_file_range
 from deployment import Deployment
-from lock_records import remove_lock_records
 from workload import TEMPORARY
 
 # The kernel passes a read of this size to the mount as one request.
@@ -22,7 +21,6 @@ _LIBC = ctypes.CDLL(None, use_errno=True)
 def unmount(mount_point: Path) -> None:
     """Succeeds if `mount_point` is not mounted. The processes that used it must have ended."""
     subprocess.run(["fusermount3", "-u", "-z", mount_point], capture_output=True, timeout=60)
-    remove_lock_records(mount_point)
 
 
 class MountClient:

@@ -4,7 +4,6 @@ import contextlib
 import os
 import re
 import shutil
-import sys
 import uuid
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -12,10 +11,8 @@ from pathlib import Path
 import pytest
 
 pytest.register_assert_rewrite("harness")
-sys.path.append(str(Path(__file__).resolve().parents[1] / "blackbox"))  # For lock_records.
 
-from harness import Argument, Cluster, used_mount_points  # noqa: E402
-from lock_records import remove_lock_records  # noqa: E402
+from harness import Argument, Cluster  # noqa: E402
 
 CRASH_PATTERN = re.compile(r"assertion.* failed|Sanitizer|runtime error:|terminate called", re.IGNORECASE)
 MAX_WORKER_COUNT = 12
@@ -29,13 +26,6 @@ def pytest_xdist_auto_num_workers() -> int:
     """Follows the CPU affinity, which pytest-xdist ignores if psutil is installed."""
     # Many tests wait for a timeout, so two more workers keep the cores busy.
     return min(len(os.sched_getaffinity(0)) + 2, MAX_WORKER_COUNT)
-
-
-@pytest.fixture(scope="session", autouse=True)
-def clean_up_lock_records() -> Iterator[None]:
-    yield
-    for mount_point in used_mount_points:
-        remove_lock_records(mount_point)
 
 
 @contextlib.contextmanager

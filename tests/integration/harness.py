@@ -19,13 +19,8 @@ COMMAND_TIMEOUT_S = 300
 Argument = str | bytes | int | os.PathLike[str]
 JsonObject = dict[str, Any]
 
-# Of all `ridge mount` commands. conftest.py removes their lock records.
-used_mount_points: set[Path] = set()
-
 
 def make_command(*arguments: Argument) -> list[bytes]:
-    if "mount" in arguments:
-        used_mount_points.update(value for value in arguments if isinstance(value, Path))
     return [os.fsencode(str(value) if isinstance(value, int) else value) for value in (RIDGE, *arguments)]
 
 

@@ -372,10 +372,12 @@ Task<Status> NamespaceClient::set_lock(Credentials credentials, InodeId inode_id
   }
   while (true) {
     add_lock_owner(owner);
-    const Result<SetLockReply> reply = co_await caller_.send_mutation(shard_id, request);
+    request.holder_id = fences.get_holder_id(inode_id);
+    request.mount = mount_;
+    const Result<SetLockReply> reply = co_await caller_.send_mutation(shard_id, request, /*is_fenced=*/false);
     if (reply) {
       add_lock_owner(owner);
-      co_return fences.record_acquisition(inode_id, *reply);
+      co_return fences.record_acquisition(inode_id, *reply, request.header.credentials.user_id);
     }
     if (!should_wait || !reply.has_error_code(ErrorCode::kWouldBlock)) co_return reply.error();
     RIDGE_CO_TRY(co_await wait_for_lock(request.header.credentials, inode_id, lock));

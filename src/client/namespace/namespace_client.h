@@ -81,12 +81,10 @@ class NamespaceClient {
 
   // Takes, converts or releases a lock. A conflict is kWouldBlock unless `should_wait`; cancel the task to
   // interrupt the wait. Releasing sends nothing if the owner has no lock on the file, so call it on each
-  // close. After the session expired with a lock on the file, it returns kIo (lock_fences.h).
+  // close. It returns kIo if a lock on the file is lost (lock_fences.h). A release then still takes effect.
   Task<Status> set_lock(Credentials credentials, InodeId inode_id, FileLock lock, bool should_wait = false);
-  // Call it after set_lock() has taken a lock on the file.
-  SessionFence get_lock_fence(InodeId inode_id) const {
-    return {get_shard_id(inode_id), caller_.get_lock_fences().get_incarnation(inode_id)};
-  }
+  // Call it before the first set_lock(). The shards name the mount to its successor (lock_inheritance.h).
+  void set_mount_identity(const MountIdentity& mount) { mount_ = mount; }
   // Sends an AnnounceCloseRequest. A failure only lets others see a conflict sooner.
   Task<> announce_close(InodeId inode_id, bool is_finished);
   // Returns once no other owner's lock conflicts with `lock`. It takes no lock.
@@ -132,6 +130,7 @@ class NamespaceClient {
   absl::btree_map<ShardId, ReservedIds> reserved_ids_;
   LeaseCache leases_{caller_};
   DeferredCreates& deferred_creates_ = leases_.get_deferred_creates();
+  MountIdentity mount_;
   bool confirms_locks_ = true;
   absl::btree_set<ShardId> confirming_shard_ids_;  // Each has a task in `lock_confirmations_`.
   TaskGroup lock_confirmations_;

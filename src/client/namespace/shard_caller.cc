@@ -12,8 +12,8 @@ constexpr Duration kCloseTimeout = 3s;
 constexpr Duration kCloseReportTimeout = 200ms;
 // Only the keep-alives report older closes.
 constexpr size_t kMaxUnreportedCloseCount = 1024;
-// Far below the session timeout, which the request for the incarnation restarts.
-constexpr Duration kIncarnationCacheTime = 1s;
+// Far below the session timeout, which a confirmation restarts.
+constexpr Duration kFenceCacheTime = 1s;
 constexpr Duration kMinKeepAliveInterval = 50ms;
 // With more free space on an average target, writers cannot use it up between two keep-alives.
 constexpr uint64_t kLowSpaceBytes = 512 * kMiB;
@@ -75,20 +75,14 @@ void ShardCaller::add_capabilities(InodeId inode_id, RequestHeader& header) cons
   header.lookup_capability = entry->second.lookup_capability;
 }
 
-Task<Result<uint64_t>> ShardCaller::fetch_incarnation(ShardId shard_id) {
-  ShardSession& session = get_shard_session(shard_id);
-  const TimePoint start_time = get_time();
-  if (start_time < session.incarnation_expiry_time) co_return session.incarnation;
-  RIDGE_CO_ASSIGN(const GetIncarnationReply reply, co_await call_read(shard_id, GetIncarnationRequest{}));
-  session.incarnation = std::max(session.incarnation, reply.incarnation);
-  session.incarnation_expiry_time = start_time + kIncarnationCacheTime;
-  co_return session.incarnation;
-}
-
-Task<Status> ShardCaller::check_fences(std::vector<SessionFence> fences) {
-  for (const SessionFence& fence : fences) {
-    RIDGE_CO_ASSIGN(const uint64_t incarnation, co_await fetch_incarnation(fence.shard_id));
-    if (incarnation != fence.incarnation) co_return make_lost_lock_error();
+Task<Status> ShardCaller::check_fences(std::optional<uint32_t> user_id) {
+  absl::erase_if(fence_confirmation_times_,
+                 [](const auto& entry) { return get_time() >= entry.second + kFenceCacheTime; });
+  for (const SessionFence& fence : lock_fences_.list_fences(user_id)) {
+    if (fence_confirmation_times_.contains(fence)) continue;
+    const TimePoint start_time = get_time();
+    RIDGE_CO_TRY(co_await connection_.call_shard(fence.shard_id, ConfirmFenceRequest{session_id_, fence}));
+    fence_confirmation_times_[fence] = start_time;
   }
   co_return {};
 }

@@ -20,7 +20,7 @@ constexpr bool is_shard_outage(ErrorCode code) {
 }
 
 // One client's session. It numbers mutations so that each takes effect once, and keeps the session alive.
-// A session that expired is resumed by its next request, without its locks. Cancel all calls before
+// A session that expired is resumed by its next request. Cancel all calls before
 // destroying it.
 class ShardCaller {
  public:
@@ -39,9 +39,8 @@ class ShardCaller {
     co_return co_await send_mutation(shard_id, request);
   }
 
-  // The same for a request that the caller keeps. If `is_fenced`, a request that names an inode of the shard
-  // fails once this client has lost a lock on that inode. Any request fails once a lock of
-  // Credentials::lock_fences is lost. `pending_open` is the request's result of begin_open().
+  // The same for a request that the caller keeps. If `is_fenced`, it fails with kIo while this client has a
+  // lost lock. `pending_open` is the request's result of begin_open().
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> send_mutation(ShardId shard_id, Request& request,
                                                       bool is_fenced = true,
@@ -66,9 +65,9 @@ class ShardCaller {
     return connection_.call_shard(shard_id, request);
   }
 
-  // Returns kIo if one of the sessions has expired. It asks the shards that have not answered in the last
-  // second.
-  Task<Status> check_fences(std::vector<SessionFence> fences);
+  // Returns kIo if this client has a lost lock. It asks the shards that have not answered in the last second.
+  // `user_id` is that of LockFences::list_fences().
+  Task<Status> check_fences(std::optional<uint32_t> user_id = std::nullopt);
 
   // Each mutation notifies it. A request that a waiter then sends shares that mutation's log write.
   Condition& get_mutation_condition(ShardId shard_id) { return get_shard_session(shard_id).mutation_started; }
@@ -97,14 +96,14 @@ class ShardCaller {
   Task<> close();
 
  private:
+  static constexpr Duration kInheritanceTimeout = 60s;
+
   struct ShardSession {
     bool is_window_full() const { return is_finished.size() + 1 >= kSequenceWindow; }
 
     uint64_t acknowledged_sequence = 0;
     std::deque<bool> is_finished;  // For each later sequence number that was issued.
     uint64_t minimum_issue_time_s = 0;
-    uint64_t incarnation = 0;
-    TimePoint incarnation_expiry_time = TimePoint::min();
     Condition window_advanced;
     Condition mutation_started;
     // The last thread that answered a keep-alive as the shard's leader, and the keep-alives sent since.
@@ -154,25 +153,16 @@ class ShardCaller {
 
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> attempt_mutation(ShardId shard_id, Request& request, bool is_fenced) {
-    uint64_t process_incarnation = 0;
-    for (const SessionFence& fence : request.header.credentials.lock_fences) {
-      if (fence.shard_id == shard_id && (process_incarnation == 0 || fence.incarnation < process_incarnation))
-        process_incarnation = fence.incarnation;
-    }
+    if (is_fenced && lock_fences_.has_unknown_holders())
+      RIDGE_CO_TRY(co_await lock_fences_.wait_for_inherited_holders(kInheritanceTimeout));
+    request.header.lock_fences = is_fenced ? lock_fences_.list_fences() : std::vector<SessionFence>();
     ShardSession& session = get_shard_session(shard_id);
     while (session.is_window_full()) co_await session.window_advanced.wait();
     session.mutation_started.notify_all();
     const PendingMutation pending(session);
     fill_header(session, pending.get_sequence(), request.header);
     if constexpr (requires { request.open; }) request.open.close_report_count = close_report_count_;
-    request.header.required_incarnation = process_incarnation;
-    if constexpr (requires { request.inode_id; }) {
-      const bool is_checked = is_fenced && get_shard_id(request.inode_id) == shard_id;
-      const uint64_t incarnation = is_checked ? lock_fences_.get_incarnation(request.inode_id) : 0;
-      if (incarnation != 0 && (process_incarnation == 0 || incarnation < process_incarnation))
-        request.header.required_incarnation = incarnation;
-      add_capabilities(request.inode_id, request.header);
-    }
+    if constexpr (requires { request.inode_id; }) add_capabilities(request.inode_id, request.header);
     auto reply = co_await connection_.call_shard(shard_id, request);
     if constexpr (requires { reply->is_pending; }) {
       while (reply && reply->is_pending) reply = co_await connection_.call_shard(shard_id, request);
@@ -191,7 +181,6 @@ class ShardCaller {
   ShardSession& get_shard_session(ShardId shard_id);
   void fill_header(const ShardSession& session, uint64_t sequence, RequestHeader& header) const;
   void add_capabilities(InodeId inode_id, RequestHeader& header) const;
-  Task<Result<uint64_t>> fetch_incarnation(ShardId shard_id);
   Task<> update_minimum_issue_time(ShardId shard_id);
   Task<Status> send_close_report(InodeId inode_id);
   Task<> close_shard_session(ShardId shard_id);
@@ -212,6 +201,7 @@ class ShardCaller {
   uint64_t released_orphan_count_ = 0;
   Condition orphans_released_;
   LockFences lock_fences_;
+  absl::btree_map<SessionFence, TimePoint> fence_confirmation_times_;
   int expedited_report_count_ = 0;
   Condition reports_expedited_;
   TaskGroup tasks_;

@@ -1,6 +1,7 @@
 #include "meta/namespace/file_locks.h"
 
 #include "base/simulation_hooks.h"
+#include "meta/lock_holders.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
 
@@ -8,6 +9,8 @@ namespace ridge {
 namespace {
 
 constexpr Duration kMaxLockWait = 5s;
+// At this count, the shard forgets a quarter of the holders, as far as they have expired.
+constexpr size_t kMaxHolderCount = 16384;
 
 struct LockRecord {
   std::vector<HeldLock> locks;
@@ -17,6 +20,20 @@ std::string make_lock_key(InodeId inode_id) { return make_key(KeyPrefix::kFileLo
 
 std::vector<HeldLock> load_locks(Transaction& transaction, InodeId inode_id) {
   return load_record<LockRecord>(transaction, make_lock_key(inode_id)).value_or(LockRecord{}).locks;
+}
+
+std::string make_lost_lock_key(SessionId session_id, InodeId inode_id) {
+  return make_key(KeyPrefix::kExtended, ExtendedKey::kLockHolder, session_id, inode_id);
+}
+
+std::vector<HeldLock> load_lost_locks(Transaction& transaction, SessionId session_id, InodeId inode_id) {
+  return load_record<LockRecord>(transaction, make_lost_lock_key(session_id, inode_id))
+      .value_or(LockRecord{})
+      .locks;
+}
+
+std::optional<uint32_t> get_key_user_id(const Caller& caller) {
+  return caller.is_user_key ? std::optional(caller.credentials.user_id) : std::nullopt;
 }
 
 Status validate_lock(const FileLock& lock) {
@@ -48,7 +65,7 @@ FileLocks::FileLocks(Shard& shard) : shard_(shard) {
                   holders_.emplace(held.session_id, inode_id);
                 change_conditions_[inode_id] = std::make_shared<Condition>();
               });
-  shard_.add_session_end_hook(std::bind_front(&FileLocks::end_session, this));
+  shard_.add_session_end_hook([this](Transaction&, SessionId session_id) { end_session(session_id); });
 }
 
 void FileLocks::replace_locks(Transaction& transaction, InodeId inode_id,
@@ -70,16 +87,80 @@ void FileLocks::replace_locks(Transaction& transaction, InodeId inode_id,
   }
 }
 
+std::vector<HeldLock> FileLocks::filter_live_locks(std::vector<HeldLock> locks) const {
+  std::erase_if(
+      locks, [this](const HeldLock& held) { return shard_.get_lock_holders().is_expired(held.session_id); });
+  return locks;
+}
+
+void FileLocks::replace_lost_locks(Transaction& transaction, InodeId inode_id, SessionId session_id,
+                                   const std::vector<HeldLock>& old_locks, std::vector<HeldLock> new_locks) {
+  if (new_locks == old_locks) return;
+  if (old_locks.empty()) shard_.get_lock_holders().add_lost_file(transaction, session_id);
+  if (new_locks.empty()) {
+    shard_.get_lock_holders().remove_lost_file(transaction, session_id);
+    transaction.erase(make_lost_lock_key(session_id, inode_id));
+  } else {
+    transaction.put(make_lost_lock_key(session_id, inode_id), encode(LockRecord{std::move(new_locks)}));
+  }
+}
+
+void FileLocks::revoke_locks(Transaction& transaction, InodeId inode_id, std::vector<HeldLock>& locks,
+                             absl::FunctionRef<bool(const HeldLock&)> is_lost) {
+  absl::btree_map<SessionId, std::vector<HeldLock>> revoked_locks;
+  for (const HeldLock& held : locks) {
+    if (is_lost(held) && shard_.get_lock_holders().get_records().contains(held.session_id))
+      revoked_locks[held.session_id].push_back(held);
+  }
+  std::erase_if(locks, is_lost);
+  for (auto& [session_id, new_locks] : revoked_locks) {
+    RIDGE_RECORD_BRANCH("lock of an expired session lost");
+    const std::vector<HeldLock> old_locks = load_lost_locks(transaction, session_id, inode_id);
+    new_locks.insert(new_locks.end(), old_locks.begin(), old_locks.end());
+    replace_lost_locks(transaction, inode_id, session_id, old_locks, std::move(new_locks));
+  }
+}
+
+bool FileLocks::holds_locks(SessionId session_id) const {
+  const auto holder = holders_.lower_bound({session_id, InodeId{}});
+  return (holder != holders_.end() && holder->first == session_id) ||
+         shard_.get_lock_holders().get_records().at(session_id).lost_file_count > 0;
+}
+
+void FileLocks::limit_holder_count(Transaction& transaction) {
+  LockHolders& holders = shard_.get_lock_holders();
+  if (holders.get_records().size() < kMaxHolderCount) return;
+  std::vector<std::tuple<bool, uint64_t, SessionId>> candidates;
+  for (const auto& [session_id, record] : holders.get_records()) {
+    if (holders.is_expired(session_id))
+      candidates.emplace_back(holds_locks(session_id), record.creation_time_s, session_id);
+  }
+  std::ranges::sort(candidates);
+  candidates.resize(std::min(candidates.size(), kMaxHolderCount / 4));
+  for (const auto& [has_locks, creation_time_s, session_id] : candidates) {
+    holders.erase_holder(transaction, session_id);
+    holder_checks_.erase(session_id);
+  }
+}
+
 Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockRequest& request) {
   RIDGE_TRY(validate_lock(request.lock));
-  if (request.lock.mode != LockMode::kUnlocked) {
-    RIDGE_ASSIGN(const Inode inode, shard_.get_inodes().load(context.transaction, request.inode_id));
+  Transaction& transaction = context.transaction;
+  LockHolders& holders = shard_.get_lock_holders();
+  const bool is_release = request.lock.mode == LockMode::kUnlocked;
+  const std::vector<HeldLock> old_lost_locks =
+      load_lost_locks(transaction, context.session_id, request.inode_id);
+  if (!is_release) {
+    if (!old_lost_locks.empty() ||
+        (request.holder_id != 0 && request.holder_id != holders.get_fence(context.session_id).holder_id))
+      return make_lost_lock_error();
+    RIDGE_ASSIGN(const Inode inode, shard_.get_inodes().load(transaction, request.inode_id));
     RIDGE_TRY(check_lock_access(context.caller, inode, request.lock));
   }
-  const std::vector<HeldLock> old_locks = load_locks(context.transaction, request.inode_id);
+  const std::vector<HeldLock> old_locks = load_locks(transaction, request.inode_id);
   std::vector<HeldLock> new_locks = old_locks;
   HeldLock change{context.session_id, request.lock};
-  const std::optional<FileLock> conflict = find_lock_conflict(old_locks, change);
+  const std::optional<FileLock> conflict = find_lock_conflict(filter_live_locks(old_locks), change);
   if (!conflict) {
     apply_lock(new_locks, change);
   } else if (change.lock.kind == LockKind::kFlock) {
@@ -87,17 +168,61 @@ Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockR
     change.lock.mode = LockMode::kUnlocked;
     apply_lock(new_locks, change);
   }
-  if (new_locks.size() > kMaxFileLockCount) {
+  const bool is_full = new_locks.size() > kMaxFileLockCount;
+  if (is_full && filter_live_locks(new_locks).size() > kMaxFileLockCount) {
     return make_error(ErrorCode::kTooLarge, "inode {} has the most locked ranges allowed, {}",
                       request.inode_id, kMaxFileLockCount);
   }
-  replace_locks(context.transaction, request.inode_id, old_locks, std::move(new_locks));
   if (!conflict) {
-    return SetLockReply{.incarnation = shard_.get_sessions().find_active(context.session_id)->incarnation,
-                        .holds_locks = holders_.contains({context.session_id, request.inode_id})};
+    revoke_locks(transaction, request.inode_id, new_locks, [&](const HeldLock& held) {
+      return is_lock_conflict(held, change) || (is_full && holders.is_expired(held.session_id));
+    });
   }
-  return make_error(ErrorCode::kWouldBlock, "inode {} is locked by process {} of another owner",
-                    request.inode_id, conflict->process_id);
+  replace_locks(transaction, request.inode_id, old_locks, std::move(new_locks));
+  if (conflict) {
+    return make_error(ErrorCode::kWouldBlock, "inode {} is locked by process {} of another owner",
+                      request.inode_id, conflict->process_id);
+  }
+  std::vector<HeldLock> lost_locks = old_lost_locks;
+  if (is_release) {
+    apply_lock(lost_locks, change);
+    replace_lost_locks(transaction, request.inode_id, context.session_id, old_lost_locks, lost_locks);
+  } else {
+    if (!holders.get_records().contains(context.session_id)) limit_holder_count(transaction);
+    holders.add_holder(transaction, context.session_id,
+                       {.mount = request.mount,
+                        .key_user_id = get_key_user_id(context.caller),
+                        .user_id = request.header.credentials.user_id});
+  }
+  return SetLockReply{
+      .fence = holders.get_fence(context.session_id),
+      .holds_locks = holders_.contains({context.session_id, request.inode_id}) || !lost_locks.empty(),
+      .was_lost = lost_locks != old_lost_locks};
+}
+
+Task<Result<EmptyReply>> FileLocks::handle_confirm_fence(const Identity& identity,
+                                                         ConfirmFenceRequest request) {
+  const auto confirm_fence = [&](RequestContext& context) -> Result<EmptyReply> {
+    RIDGE_TRY(shard_.get_lock_holders().renew_fence(context.transaction, request.fence, request.session_id));
+    return EmptyReply{};
+  };
+  co_return co_await shard_.run_read<EmptyReply>(identity, {}, InodeId{}, confirm_fence);
+}
+
+Task<Result<ListLockHoldersReply>> FileLocks::handle_list_holders(const Identity& identity,
+                                                                  ListLockHoldersRequest request) {
+  const auto list_holders = [&](RequestContext& context) {
+    const LockHolders& holders = shard_.get_lock_holders();
+    ListLockHoldersReply reply;
+    for (const auto& [session_id, record] : holders.get_records()) {
+      if (request.location_id != 0 && record.mount.location_id == request.location_id &&
+          session_id != context.session_id && record.key_user_id == get_key_user_id(context.caller))
+        reply.holders.push_back(
+            {holders.get_fence(session_id), record.mount, record.user_id, holds_locks(session_id)});
+    }
+    return reply;
+  };
+  co_return co_await shard_.run_read<ListLockHoldersReply>(identity, request.header, InodeId{}, list_holders);
 }
 
 Task<Result<EmptyReply>> FileLocks::handle_announce_close(const Identity& identity,
@@ -117,7 +242,7 @@ Task<> FileLocks::wait_for_announced_closes(const SetLockRequest& request) {
   const TimePoint deadline = get_time() + AnnounceCloseRequest::kMaxDuration;
   const auto has_conflict = [&] {
     const BackgroundTransaction transaction(shard_.get_leadership());
-    return find_lock_conflict(load_locks(*transaction, request.inode_id),
+    return find_lock_conflict(filter_live_locks(load_locks(*transaction, request.inode_id)),
                               {request.header.session_id, request.lock})
         .has_value();
   };
@@ -153,7 +278,6 @@ Task<Result<ConfirmLocksReply>> FileLocks::handle_confirm_locks(const Identity& 
   if (session == nullptr || session->key_id != identity.key_id)
     co_return make_error(ErrorCode::kSessionExpired, "this key has no active session {}", request.session_id);
   session->last_contact_time = get_time();
-  const uint64_t incarnation = session->incarnation;
   const uint64_t term = shard_.get_leadership().get_term();
   const std::shared_ptr<HolderCheck> check = get_holder_check(request.session_id);
   if (request.check_id.term == term && request.check_id.sequence > check->confirmed_sequence &&
@@ -166,14 +290,14 @@ Task<Result<ConfirmLocksReply>> FileLocks::handle_confirm_locks(const Identity& 
   }
   if (check->requested_sequence <= check->confirmed_sequence)
     co_await check->requested.wait_for(kMaxLockWait);
-  co_return ConfirmLocksReply{{term, check_sequence_}, incarnation};
+  co_return ConfirmLocksReply{{term, check_sequence_}};
 }
 
 TestLockReply FileLocks::test_lock(Transaction& transaction, const TestLockRequest& request,
                                    uint64_t check_sequence) {
   TestLockReply reply;
   std::vector<SessionId> unconfirmed_ids;
-  for (const HeldLock& held : load_locks(transaction, request.inode_id)) {
+  for (const HeldLock& held : filter_live_locks(load_locks(transaction, request.inode_id))) {
     if (!is_lock_conflict(held, {request.header.session_id, request.lock})) continue;
     if (request.should_wait || held.lock.mode == LockMode::kExclusive ||
         held.session_id == request.header.session_id ||
@@ -205,28 +329,35 @@ Task<Result<TestLockReply>> FileLocks::handle_test_lock(const Identity& identity
     const std::shared_ptr<Condition> condition = change_conditions_.at(request.inode_id);
     if (!co_await condition->wait_until(deadline)) break;
   }
-  co_return co_await shard_.run_read<TestLockReply>(
-      identity, request.header, request.inode_id,
-      [&](RequestContext& context) { return test_lock(context.transaction, request, check_sequence); });
+  const auto test_and_revoke = [&](RequestContext& context) {
+    const TestLockReply reply = test_lock(context.transaction, request, check_sequence);
+    if (reply.conflict || request.should_wait) return reply;
+    // SQLite recovers a database after this answer.
+    const std::vector<HeldLock> old_locks = load_locks(context.transaction, request.inode_id);
+    std::vector<HeldLock> new_locks = old_locks;
+    revoke_locks(context.transaction, request.inode_id, new_locks, [&](const HeldLock& held) {
+      return is_lock_conflict(held, {context.session_id, request.lock});
+    });
+    replace_locks(context.transaction, request.inode_id, old_locks, std::move(new_locks));
+    return reply;
+  };
+  co_return co_await shard_.run_read<TestLockReply>(identity, request.header, request.inode_id,
+                                                    test_and_revoke);
 }
 
 void FileLocks::erase_locks(Transaction& transaction, InodeId inode_id) {
-  if (change_conditions_.contains(inode_id)) {
-    replace_locks(transaction, inode_id, load_locks(transaction, inode_id), {});
-  }
+  if (!change_conditions_.contains(inode_id)) return;
+  const std::vector<HeldLock> old_locks = load_locks(transaction, inode_id);
+  std::vector<HeldLock> new_locks = old_locks;
+  revoke_locks(transaction, inode_id, new_locks, [](const HeldLock&) { return true; });
+  replace_locks(transaction, inode_id, old_locks, {});
 }
 
-void FileLocks::end_session(Transaction& transaction, SessionId session_id) {
+void FileLocks::end_session(SessionId session_id) {
   if (const auto check = holder_checks_.extract(session_id)) check.mapped()->requested.notify_all();
-  while (true) {
-    const auto holder = holders_.lower_bound({session_id, InodeId{}});
-    if (holder == holders_.end() || holder->first != session_id) return;
-    const InodeId inode_id = holder->second;
-    const std::vector<HeldLock> old_locks = load_locks(transaction, inode_id);
-    std::vector<HeldLock> new_locks = old_locks;
-    std::erase_if(new_locks, [&](const HeldLock& held) { return held.session_id == session_id; });
-    replace_locks(transaction, inode_id, old_locks, std::move(new_locks));
-  }
+  for (auto holder = holders_.lower_bound({session_id, InodeId{}});
+       holder != holders_.end() && holder->first == session_id; ++holder)
+    change_conditions_.at(holder->second)->notify_all();
 }
 
 }  // namespace ridge

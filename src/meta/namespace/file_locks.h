@@ -15,8 +15,9 @@
 
 namespace ridge {
 
-// The advisory locks on one shard's inodes. They are stored, so they survive failover, and end with their
-// session. Waiters are not queued: they are woken by every change and try again.
+// The advisory locks on one shard's inodes. They are stored, so they survive failover. A lock of an expired
+// session is lost when another owner asks for it, and then invalidates the session's fence until its release.
+// Waiters are not queued: they are woken by every change and try again.
 class FileLocks {
  public:
   explicit FileLocks(Shard& shard);
@@ -25,6 +26,9 @@ class FileLocks {
   Task<Result<TestLockReply>> handle_test_lock(const Identity& identity, TestLockRequest request);
   Task<Result<EmptyReply>> handle_announce_close(const Identity& identity, AnnounceCloseRequest request);
   Task<Result<ConfirmLocksReply>> handle_confirm_locks(const Identity& identity, ConfirmLocksRequest request);
+  Task<Result<EmptyReply>> handle_confirm_fence(const Identity& identity, ConfirmFenceRequest request);
+  Task<Result<ListLockHoldersReply>> handle_list_holders(const Identity& identity,
+                                                         ListLockHoldersRequest request);
 
   // The inode is being erased.
   void erase_locks(Transaction& transaction, InodeId inode_id);
@@ -42,10 +46,19 @@ class FileLocks {
   // If the reply has `is_unconfirmed`, the holders have been asked to confirm `check_sequence`.
   TestLockReply test_lock(Transaction& transaction, const TestLockRequest& request, uint64_t check_sequence);
   Result<SetLockReply> set_lock(RequestContext& context, const SetLockRequest& request);
+  // Returns `locks` without those of expired sessions.
+  std::vector<HeldLock> filter_live_locks(std::vector<HeldLock> locks) const;
+  // Moves the elements of `locks` for which `is_lost` holds to their holders' lost locks.
+  void revoke_locks(Transaction& transaction, InodeId inode_id, std::vector<HeldLock>& locks,
+                    absl::FunctionRef<bool(const HeldLock&)> is_lost);
+  void replace_lost_locks(Transaction& transaction, InodeId inode_id, SessionId session_id,
+                          const std::vector<HeldLock>& old_locks, std::vector<HeldLock> new_locks);
+  bool holds_locks(SessionId session_id) const;
+  void limit_holder_count(Transaction& transaction);
   void replace_locks(Transaction& transaction, InodeId inode_id, const std::vector<HeldLock>& old_locks,
                      std::vector<HeldLock> new_locks);
   Task<> wait_for_announced_closes(const SetLockRequest& request);
-  void end_session(Transaction& transaction, SessionId session_id);
+  void end_session(SessionId session_id);
 
   Shard& shard_;
   absl::btree_set<std::pair<SessionId, InodeId>> holders_;
@@ -53,7 +66,7 @@ class FileLocks {
   absl::btree_map<std::pair<InodeId, SessionId>, TimePoint> close_deadlines_;
   // For each inode that has locks. Waiters share the condition, which outlives the entry.
   absl::flat_hash_map<InodeId, std::shared_ptr<Condition>> change_conditions_;
-  absl::flat_hash_map<SessionId, std::shared_ptr<HolderCheck>> holder_checks_;  // Only for active sessions.
+  absl::flat_hash_map<SessionId, std::shared_ptr<HolderCheck>> holder_checks_;
   uint64_t check_sequence_ = 0;
 };
 

@@ -80,6 +80,8 @@ void Namespace::add_handlers(RpcService& service) {
   service.add_handler(&file_locks, &FileLocks::handle_test_lock);
   service.add_handler(&file_locks, &FileLocks::handle_announce_close);
   service.add_handler(&file_locks, &FileLocks::handle_confirm_locks);
+  service.add_handler(&file_locks, &FileLocks::handle_confirm_fence);
+  service.add_handler(&file_locks, &FileLocks::handle_list_holders);
   service.add_handler(&allocator, &InodeAllocator::handle_allocate_run);
   service.add_handler(&coordinator, &Coordinator::handle_get_outcome);
   service.add_handler(&participant, &Participant::handle_prepare);

@@ -22,7 +22,7 @@ def test_paused_mount_cannot_write_after_it_lost_its_lock(shared_cluster: Cluste
         (directory / name).write_bytes(b"initial")
     locked, unlinked, unlocked = (
         os.open(paused_directory / name, os.O_RDWR) for name in ("locked", "unlinked", "unlocked"))
-    os.pwrite(unlocked, b"current", 0)  # Precedes the lock, which fences all later changes of this process.
+    os.pwrite(unlocked, b"current", 0)  # Precedes the lock, which fences all later changes of the mount.
     fcntl.flock(locked, fcntl.LOCK_EX)
     assert os.pread(unlinked, 100, 0) == b"initial"
 
@@ -36,9 +36,10 @@ def test_paused_mount_cannot_write_after_it_lost_its_lock(shared_cluster: Cluste
         os.pwrite(locked, b"stale", 0)
         os.fsync(locked)
     for operation in (lambda: os.pwrite(locked, b"stale", 0), lambda: os.ftruncate(locked, 0),
-                      lambda: fcntl.flock(locked, fcntl.LOCK_EX), lambda: os.close(locked)):
+                      lambda: fcntl.flock(locked, fcntl.LOCK_EX)):
         with expect_error(errno.EIO):
             operation()
+    os.close(locked)
     with open_descriptor(paused_directory / "locked", os.O_RDWR) as reopened:
         assert os.pread(reopened, 100, 0) == b"successor"
         fcntl.flock(reopened, fcntl.LOCK_EX)

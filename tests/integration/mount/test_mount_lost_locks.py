@@ -159,7 +159,6 @@ def test_process_that_lost_a_lock_changes_no_file(start_cluster: Callable[..., C
             take_lock(lock_file.fileno(), "posix")
             for name in names:
                 (directory / name / "data").write_bytes(b"next")
-        (mount_point / "other-process").write_bytes(b"saved")
         assert owner.communicate("\n")[0] == "refused\n"
     assert all((directory / name / "data").read_bytes() == b"next" for name in names)
 

@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 
+#include "client/namespace/lock_inheritance.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
 #include "simulation/cluster/workload.h"
@@ -41,6 +42,13 @@ class LockWorkload final : public Workload {
     lock.mode = LockMode::kExclusive;
     while (true) {
       co_await sleep_for(get_random_duration(1s, 5s));
+      // A lost lock fails the changes of all workloads until its release.
+      if ((co_await client.get_shard_caller().check_fences()).has_error_code(ErrorCode::kIo)) {
+        std::ignore = co_await names.set_lock({}, shared_inode_id_, {.owner_id = lock.owner_id});
+        std::ignore = co_await release_locks(client);
+        std::ignore = co_await names.set_lock({}, shared_inode_id_,
+                                              {.mode = LockMode::kShared, .owner_id = lock.owner_id});
+      }
       const std::set<uint64_t> ended_ids = ended_holder_ids_;
       const auto conflict = co_await names.test_lock({}, shared_inode_id_, lock);
       if (!conflict || !conflict->has_value()) continue;
@@ -49,6 +57,12 @@ class LockWorkload final : public Workload {
   }
 
   Task<> run_operation(Client& client) override {
+    if (draw_boolean(restart_probability_)) {
+      const Status status = co_await increment_after_restart(client.get_connection());
+      increment_counter(status ? "operation: increment after a restart"
+                               : "refusal: increment after a restart");
+      co_return;
+    }
     const Status status = co_await increment_with_lock(client);
     if (status.has_error_code(ErrorCode::kWouldBlock))
       increment_counter("refusal: locked increment");
@@ -67,18 +81,42 @@ class LockWorkload final : public Workload {
   }
 
  private:
+  Task<Status> extend_guarded_file(NamespaceClient& names, uint64_t size) {
+    RIDGE_CO_TRY(
+        co_await names.set_attributes({}, guarded_inode_id_, {.size = size + 1, .is_extension_only = true}));
+    EXPECT_TRUE(guarded_sizes_.insert(size).second)
+        << "two lock holders: both extended the guarded file from " << size;
+    co_return {};
+  }
+
+  // The holder takes the lock on one mount, and changes the guarded file on the next one at that path.
+  Task<Status> increment_after_restart(ClusterConnection& connection) {
+    const MountIdentity mount{.location_id = ++owner_count_};
+    ShardCaller earlier_caller(connection);
+    NamespaceClient earlier_names(earlier_caller);
+    earlier_names.set_mount_identity(mount);
+    RIDGE_CO_TRY(co_await earlier_names.set_lock({}, inode_id_, {.mode = LockMode::kExclusive}));
+    RIDGE_CO_ASSIGN(const InodeReply guarded, co_await earlier_names.get_inode({}, guarded_inode_id_));
+    earlier_names.stop_lock_confirmations();
+    co_await earlier_caller.close();
+
+    ShardCaller caller(connection);
+    NamespaceClient names(caller);
+    const LockInheritance inheritance(
+        caller, mount.location_id, [](const MountIdentity&) { return true; }, []() -> Task<> { co_return; });
+    RIDGE_CO_TRY(co_await extend_guarded_file(names, guarded.attributes.size));
+    co_await sleep_for(get_random_duration(0s, session_timeout_ / 2));
+    co_return co_await extend_guarded_file(names, guarded.attributes.size + 1);
+  }
+
   Task<Status> increment_size(Client& client, OpenFile& file) {
     NamespaceClient& names = client.get_namespace();
-    const Credentials holder{.lock_fences = {names.get_lock_fence(inode_id_)}};
     RIDGE_CO_ASSIGN(const InodeReply guarded, co_await names.get_inode({}, guarded_inode_id_));
     RIDGE_CO_ASSIGN(const InodeReply reply, co_await names.get_inode({}, inode_id_));
     const uint64_t size = reply.attributes.size;
     if (get_hooks().has_injected_fault && draw_boolean(expiry_probability_))
       co_await outlast_session(session_timeout_);
-    RIDGE_CO_TRY(co_await names.set_attributes(
-        holder, guarded_inode_id_, {.size = guarded.attributes.size + 1, .is_extension_only = true}));
-    EXPECT_TRUE(guarded_sizes_.insert(guarded.attributes.size).second)
-        << "two lock holders: both extended the guarded file from " << guarded.attributes.size;
+    RIDGE_CO_TRY(co_await extend_guarded_file(names, guarded.attributes.size));
     WriteTracker tracker(file.get_inode_id());
     RIDGE_CO_TRY(co_await file.write(size, Bytes::copy_from("x")));
     RIDGE_CO_TRY(tracker.record_result(co_await file.sync()));
@@ -115,6 +153,7 @@ class LockWorkload final : public Workload {
   Policy policy_;
   Duration session_timeout_;
   double expiry_probability_ = draw_value({0.0, 0.0, 0.1});
+  double restart_probability_ = draw_value({0.0, 0.0, 0.05});
   Link link_{.name = "counter"};
   InodeId inode_id_{};
   InodeId guarded_inode_id_{};

@@ -9,6 +9,7 @@ namespace {
 
 // Longer than a save and two attempts to flag its failure take.
 constexpr Duration kOutcomeTimeout = 4min;
+constexpr FileLock kExclusiveLock{.mode = LockMode::kExclusive};
 
 class UnsyncedWorkload final : public Workload {
  public:
@@ -35,6 +36,15 @@ class UnsyncedWorkload final : public Workload {
 
   Task<> run_operation(Client& client) override {
     record_outcome("write without a sync", co_await create_and_change_file(client));
+  }
+
+  // A silent client loses only the locks that another one asks for.
+  Task<> run_background_task(Client& client) override {
+    while (lock_loss_probability_ > 0) {
+      co_await sleep_for(1s);
+      for (const auto inode_ids = locked_inode_ids_; const InodeId inode_id : inode_ids)
+        std::ignore = co_await client.get_namespace().test_lock({}, inode_id, kExclusiveLock);
+    }
   }
 
   Task<> check_files(Client& client, const std::set<InodeId>& lost_inode_ids) override {
@@ -74,18 +84,39 @@ class UnsyncedWorkload final : public Workload {
     co_await sleep_for(4s);
   }
 
-  // A put is not fenced, so it stands for the next owner of the lock.
+  // A lost lock fails the changes of all workloads until its release.
+  static Task<> release_lock(Client& client, InodeId inode_id) {
+    while (true) {
+      const Status status = co_await client.get_namespace().set_lock({}, inode_id, {});
+      if (status || !is_shard_outage(status.error().code)) co_return;
+      co_await sleep_for(1s);
+    }
+  }
+
+  // The put stands for the next owner of the lock. Returns its result, or nullopt if the lock was not lost.
+  Task<Result<std::optional<Attributes>>> write_with_lost_lock(Client& client, const Link& link,
+                                                               OpenFile& file) {
+    const InodeId inode_id = file.get_inode_id();
+    RIDGE_CO_TRY(co_await client.get_namespace().set_lock({}, inode_id, kExclusiveLock));
+    RIDGE_CO_ASSIGN(const Attributes saved, co_await client.put_file({}, link, Bytes::copy_from("next")));
+    locked_inode_ids_.insert(inode_id);
+    const absl::Cleanup end_contention = [&] { locked_inode_ids_.erase(inode_id); };
+    co_await outlast_session(session_timeout_);
+    const Status status = co_await client.get_namespace().set_lock({}, inode_id, kExclusiveLock);
+    if (!status.has_error_code(ErrorCode::kIo)) co_return std::nullopt;
+    get_hooks().abandoned_inode_ids.insert(inode_id);
+    RIDGE_CO_TRY(co_await file.write(saved.size - 1, Bytes::copy_from("new"), draw_source()));
+    co_await file.flush();
+    co_return saved;
+  }
+
   Task<Status> write_after_lock_loss(Client& client, const Link& link, InodeId inode_id) {
     RIDGE_CO_ASSIGN(std::optional<OpenFile> file, co_await client.open_file({}, inode_id, O_RDWR));
-    const FileLock lock{.mode = LockMode::kExclusive};
-    RIDGE_CO_TRY(co_await client.get_namespace().set_lock({}, inode_id, lock));
-    co_await outlast_session(session_timeout_);
-    const Status status = co_await client.get_namespace().set_lock({}, inode_id, lock);
-    if (!status.has_error_code(ErrorCode::kIo)) co_return status;
-    RIDGE_CO_ASSIGN(const Attributes saved, co_await client.put_file({}, link, Bytes::copy_from("next")));
-    get_hooks().abandoned_inode_ids.insert(inode_id);
-    RIDGE_CO_TRY(co_await file->write(saved.size - 1, Bytes::copy_from("new"), draw_source()));
-    co_await file->flush();
+    const Result<std::optional<Attributes>> result = co_await write_with_lost_lock(client, link, *file);
+    co_await release_lock(client, inode_id);
+    RIDGE_CO_TRY(result);
+    if (!result->has_value()) co_return {};
+    const Attributes saved = **result;
     // After kIo the writer has learned the file's generation, unless that request timed out.
     const bool knows_generation = file->get_committed_attributes().data_generation == saved.data_generation;
     if (draw_boolean(0.3)) co_await separate_meta_nodes();
@@ -158,6 +189,7 @@ class UnsyncedWorkload final : public Workload {
   double lock_loss_probability_ = draw_value({0.0, 0.0, 0.1});
   InodeId directory_id_{};
   uint64_t file_count_ = 0;
+  std::set<InodeId> locked_inode_ids_;
   std::vector<ChangedFile> changed_files_;
 };
 

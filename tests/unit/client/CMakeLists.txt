@@ -5,8 +5,3 @@ add_test(NAME known_issue_frozen_lease_holder
          COMMAND client_test --gtest_also_run_disabled_tests --gtest_filter=Leases.DISABLED_EndWhenTheHostWasFrozen)
 set_tests_properties(known_issue_frozen_lease_holder PROPERTIES
                      PASS_REGULAR_EXPRESSION "an expired lease answered a lookup")
-add_test(NAME known_issue_lost_lock_fails_other_writer
-         COMMAND client_test --gtest_also_run_disabled_tests
-                 --gtest_filter=LockFencing.DISABLED_SavesTheWritesOfAHandleWithoutTheLock)
-set_tests_properties(known_issue_lost_lock_fails_other_writer PROPERTIES
-                     PASS_REGULAR_EXPRESSION "the save without a lock failed with EIO")

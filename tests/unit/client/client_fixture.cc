@@ -85,4 +85,11 @@ Task<Status> ClientFixture::end_session(const OpenFile& file) const {
   co_return {};
 }
 
+Task<Status> ClientFixture::lose_locks(const OpenFile& file) const {
+  RIDGE_CO_TRY(co_await end_session(file));
+  RIDGE_CO_TRY(co_await other_client->get_namespace().test_lock(root_user, file.get_inode_id(),
+                                                                {.mode = LockMode::kExclusive}));
+  co_return {};
+}
+
 }  // namespace ridge

@@ -36,6 +36,8 @@ class ClientFixture {
   Task<Status> check_consistency();
   // Ends the session of `client` on the file's shard as expiry does, without telling `client`.
   Task<Status> end_session(const OpenFile& file) const;
+  // The same, and `other_client` then asks for the POSIX locks on `file`.
+  Task<Status> lose_locks(const OpenFile& file) const;
 
   static SimulatedClusterOptions get_cluster_options();
 

@@ -32,7 +32,7 @@ class FailedSave : public ClientFixture {
     const InodeId inode_id = file.get_inode_id();
     RIDGE_CO_TRY(
         co_await client->get_namespace().set_lock(root_user, inode_id, {.mode = LockMode::kExclusive}));
-    co_return co_await end_session(file);
+    co_return co_await lose_locks(file);
   }
 
   Task<Result<OpenFile>> open_second_handle() { return client->open_file(root_user, "/a", O_RDWR); }

@@ -1,8 +1,10 @@
+#include "client/namespace/lock_inheritance.h"
 #include "unit/client/client_fixture.h"
 
 namespace ridge {
 namespace {
 
+constexpr uint64_t kLocationId = 7;
 constexpr FileLock kFirstByteLock{.mode = LockMode::kExclusive, .end_offset = 1};
 constexpr FileLock kFirstByteRelease{.end_offset = 1};
 constexpr FileLock kSecondByteLock{.mode = LockMode::kExclusive, .begin_offset = 1, .end_offset = 2};
@@ -13,6 +15,7 @@ class LockFencing : public ClientFixture {
   // Opens a file with the contents "initial" on `client`, and takes kFirstByteLock.
   Task<Result<OpenFile>> open_locked_file() {
     RIDGE_CO_TRY(co_await start());
+    client->get_namespace().set_mount_identity({.location_id = kLocationId});
     RIDGE_CO_TRY(co_await client->put_file(root_user, in_root("a"), to_chain("initial")));
     RIDGE_CO_ASSIGN(OpenFile file, co_await client->open_file(root_user, in_root("a"), O_RDWR));
     RIDGE_CO_TRY(co_await set_lock(file, kFirstByteLock));
@@ -22,21 +25,30 @@ class LockFencing : public ClientFixture {
   Task<Status> set_lock(const OpenFile& file, FileLock lock) {
     return client->get_namespace().set_lock(root_user, file.get_inode_id(), lock);
   }
+
+  // Makes `other_client` the next mount at the path of `client`.
+  LockInheritance inherit_locks(const bool& is_earlier_mount_in_use) {
+    return {other_client->get_shard_caller(), kLocationId,
+            [&](const MountIdentity&) { return is_earlier_mount_in_use; },
+            std::bind_front(&Client::flush_all_files, other_client.get())};
+  }
 };
 
-SIMULATION_TEST_F(LockFencing, RefusesChangesUntilTheLastHandleIsClosed) {
+SIMULATION_TEST_F(LockFencing, RefusesChangesUntilTheLostLockIsReleased) {
   {
     CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
     CO_ASSERT_OK(co_await file.write(0, to_chain("buffered")));
-    CO_ASSERT_OK(co_await end_session(file));
+    CO_ASSERT_OK(co_await lose_locks(file));
     EXPECT_ERROR(co_await set_lock(file, kSecondByteLock), ErrorCode::kIo);
     EXPECT_ERROR(co_await file.sync(), ErrorCode::kIo);
-    EXPECT_ERROR(co_await set_lock(file, {}), ErrorCode::kIo);
     EXPECT_ERROR(co_await file.write(0, to_chain("later")), ErrorCode::kIo);
     EXPECT_ERROR(co_await file.truncate(0), ErrorCode::kIo);
     EXPECT_ERROR(co_await file.punch_hole({0, 3}), ErrorCode::kIo);
     EXPECT_ERROR(co_await client->open_file(root_user, file.get_inode_id(), O_RDWR | O_TRUNC),
                  ErrorCode::kIo);
+    EXPECT_ERROR(co_await client->put_file(root_user, in_root("b"), to_chain("late")), ErrorCode::kIo);
+    EXPECT_ERROR(co_await set_lock(file, {}), ErrorCode::kIo);
+    EXPECT_OK(co_await client->put_file(root_user, in_root("b"), to_chain("recovered")));
     EXPECT_ERROR(co_await file.close(), ErrorCode::kIo);
   }
   EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("a")), "initial"));
@@ -45,11 +57,64 @@ SIMULATION_TEST_F(LockFencing, RefusesChangesUntilTheLastHandleIsClosed) {
   EXPECT_OK(co_await file.truncate(1));
 }
 
+SIMULATION_TEST_F(LockFencing, ExpiredSessionKeepsAnUncontendedLock) {
+  CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
+  CO_ASSERT_OK(co_await end_session(file));
+  NamespaceClient& other_names = other_client->get_namespace();
+  CO_ASSERT_OK(co_await other_names.set_lock(root_user, file.get_inode_id(), kSecondByteLock));
+  EXPECT_OK(co_await file.truncate(1));
+  EXPECT_ERROR(co_await other_names.set_lock(root_user, file.get_inode_id(), kFirstByteLock),
+               ErrorCode::kWouldBlock);
+}
+
+SIMULATION_TEST_F(LockFencing, IdleHolderDoesNotProlongTheFenceOfALostLock) {
+  CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
+  CO_ASSERT_OK(co_await set_lock(file, {.mode = LockMode::kShared, .owner_id = 1, .begin_offset = 1}));
+  CO_ASSERT_OK(co_await end_session(file));
+  CO_ASSERT_OK(
+      co_await other_client->get_namespace().set_lock(root_user, file.get_inode_id(), kFirstByteLock));
+  CO_ASSERT_ASSIGN(const std::string leader_name,
+                   co_await cluster.find_leader_name(get_shard_id(file.get_inode_id())));
+  cluster.get_host(leader_name).kill();
+  cluster.start_node(leader_name);
+  EXPECT_ERROR(co_await file.truncate(1), ErrorCode::kIo);
+  const std::vector<SessionFence> old_fences = client->get_shard_caller().get_lock_fences().list_fences();
+  EXPECT_ERROR(co_await set_lock(file, kFirstByteRelease), ErrorCode::kIo);
+  EXPECT_OK(co_await file.truncate(1));
+  EXPECT_ERROR(co_await client->get_connection().call_shard(old_fences.at(0).shard_id,
+                                                            ConfirmFenceRequest{.fence = old_fences.at(0)}),
+               ErrorCode::kIo);
+}
+
+SIMULATION_TEST_F(LockFencing, FencesOnlyTheReadsOfTheLocksUser) {
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+  CO_ASSERT_OK(co_await lose_locks(file));
+  EXPECT_ERROR(co_await client->get_shard_caller().check_fences(root_user.user_id), ErrorCode::kIo);
+  EXPECT_OK(co_await client->get_shard_caller().check_fences(root_user.user_id + 1));
+}
+
+SIMULATION_TEST_F(LockFencing, NextMountCarriesTheFenceWhileTheEarlierOneIsInUse) {
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+  CO_ASSERT_OK(co_await end_session(file));
+  bool is_in_use = true;
+  const LockInheritance inheritance = inherit_locks(is_in_use);
+  CO_ASSERT_ASSIGN(OpenFile journal,
+                   co_await other_client->open_file(root_user, in_root("b"), O_RDWR | O_CREAT));
+  CO_ASSERT_OK(co_await other_client->get_namespace().set_lock(root_user, file.get_inode_id(), kFirstByteLock,
+                                                               /*should_wait=*/true));
+  EXPECT_ERROR(co_await other_client->put_file(root_user, in_root("c"), to_chain("late")), ErrorCode::kIo);
+  CO_ASSERT_OK(co_await journal.write(0, to_chain("late")));
+  is_in_use = false;
+  co_await sleep_for(5s);
+  EXPECT_ERROR(co_await journal.close(), ErrorCode::kIo);
+  EXPECT_OK(co_await other_client->put_file(root_user, in_root("c"), to_chain("recovered")));
+}
+
 SIMULATION_TEST_F(LockFencing, OutlastsTheReleaseOfOneOfTwoRanges) {
   CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
   CO_ASSERT_OK(co_await set_lock(file, kSecondByteLock));
   CO_ASSERT_OK(co_await set_lock(file, kSecondByteRelease));
-  CO_ASSERT_OK(co_await end_session(file));
+  CO_ASSERT_OK(co_await lose_locks(file));
   EXPECT_ERROR(co_await file.truncate(0), ErrorCode::kIo);
 }
 
@@ -67,44 +132,18 @@ SIMULATION_TEST_F(LockFencing, IdleClientKeepsItsLockThroughARelay) {
 SIMULATION_TEST_F(LockFencing, RefusesTheBufferedWritesOfTheHolderToAnotherFile) {
   CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
   CO_ASSERT_ASSIGN(OpenFile journal, co_await client->open_file(root_user, in_root("b"), O_RDWR | O_CREAT));
-  journal.add_lock_fences({client->get_namespace().get_lock_fence(file.get_inode_id())});
   CO_ASSERT_OK(co_await journal.write(0, to_chain("late")));
-  CO_ASSERT_OK(co_await end_session(file));
+  CO_ASSERT_OK(co_await lose_locks(file));
   CO_ASSERT_OK(co_await other_client->put_file(root_user, in_root("b"), to_chain("next")));
   journal.stop_reporting();
   EXPECT_ERROR(co_await journal.close(), ErrorCode::kIo);
   EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("b")), "next"));
 }
 
-SIMULATION_TEST_F(LockFencing, ConcurrentChangeRemovesNoFence) {
-  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
-  CO_ASSERT_ASSIGN(OpenFile journal, co_await client->open_file(root_user, in_root("b"), O_RDWR | O_CREAT));
-  const auto scope = journal.add_lock_fences({client->get_namespace().get_lock_fence(file.get_inode_id())});
-  journal.add_lock_fences({});
-  journal.set_writer_credentials(root_user);
-  CO_ASSERT_OK(co_await journal.write(0, to_chain("late")));
-  CO_ASSERT_OK(co_await end_session(file));
-  EXPECT_ERROR(co_await journal.close(), ErrorCode::kIo);
-}
-
-SIMULATION_TEST_F(LockFencing, DISABLED_SavesTheWritesOfAHandleWithoutTheLock) {
-  CO_ASSERT_ASSIGN(const OpenFile locked_file, co_await open_locked_file());
-  CO_ASSERT_ASSIGN(OpenFile fenced_file,
-                   co_await client->open_file(root_user, in_root("b"), O_RDWR | O_CREAT));
-  CO_ASSERT_ASSIGN(OpenFile unfenced_file, co_await client->open_file(root_user, in_root("b"), O_RDWR));
-  fenced_file.add_lock_fences({client->get_namespace().get_lock_fence(locked_file.get_inode_id())});
-  CO_ASSERT_OK(co_await unfenced_file.write(0, to_chain("kept")));
-  CO_ASSERT_OK(co_await fenced_file.write(4, to_chain("late")));
-  CO_ASSERT_OK(co_await end_session(locked_file));
-  const Status status = co_await unfenced_file.sync();
-  EXPECT_FALSE(status.has_error_code(ErrorCode::kIo)) << "the save without a lock failed with EIO";
-  EXPECT_OK(status);
-}
-
 SIMULATION_TEST_F(LockFencing, EndsWithTheLastLock) {
   CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
   CO_ASSERT_OK(co_await set_lock(file, kFirstByteRelease));
-  CO_ASSERT_OK(co_await end_session(file));
+  CO_ASSERT_OK(co_await lose_locks(file));
   EXPECT_OK(co_await file.write(0, to_chain("new")));
   EXPECT_OK(co_await file.close());
 }

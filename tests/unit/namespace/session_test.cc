@@ -488,7 +488,7 @@ SIMULATION_TEST_F(Sessions, DelayedChangeIsRefusedAfterTheLockOnAnotherShardIsLo
                    co_await client->connection->call_shard(kLockShard, lock_request));
   const auto make_fenced_request = [&](uint64_t sequence) {
     CreateRequest request = make_request(sequence);
-    request.header.credentials.lock_fences = {{kLockShard, lock.incarnation}};
+    request.header.lock_fences = {lock.fence};
     return request;
   };
   const CreateRequest early_request = make_fenced_request(1);

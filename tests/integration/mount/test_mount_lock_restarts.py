@@ -1,0 +1,103 @@
+"""A lock holder that outlives its mount, and whose paths lead to the next one."""
+
+import contextlib
+import errno
+import os
+
+import pytest
+from harness import wait_until
+from lock_holder_scripts import (HOLDER_SCRIPT, LOCK, LOCK_INTO_SOCKET, MAP, STORE_INTO_CACHED_PAGE, WRITE,
+                                 resume_holder)
+from lock_support import take_lock
+from mount_support import (expect_error, kill_mount, mount_in_foreground, open_descriptor, requires_root,
+                           run_program, start_python)
+
+MAP_LOCK_FILE = ("import ctypes;"
+                 "ctypes.CDLL(None).mmap(None, 4, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, None);"
+                 "os.close(descriptor)")
+
+
+def start_holder(stack, directory, first_source, second_source):
+    for name in ("lock", "data"):
+        (directory / name).write_bytes(b"init")
+    holder = stack.enter_context(start_python(HOLDER_SCRIPT, directory, "flock", first_source, second_source))
+    assert holder.stdout.readline() == "ready\n"
+    return holder
+
+
+def restart_mount(cluster, mount_process, mount_point, is_killed=False):
+    if is_killed:
+        kill_mount(mount_process)
+        run_program("fusermount3", "-u", "-z", mount_point)
+    else:
+        mount_process.terminate()
+        mount_process.wait()
+    return mount_in_foreground(cluster, mount_point)
+
+
+def run_next_holder(directory):
+    with open_descriptor(directory / "lock", os.O_RDWR) as descriptor:
+        take_lock(descriptor, "flock")
+        (directory / "data").write_bytes(b"next")
+
+
+def try_mkdir(path):
+    try:
+        path.mkdir()
+    except OSError as error:
+        assert error.errno == errno.EIO
+    return path.exists()
+
+
+@pytest.mark.parametrize("first_source, second_source", [
+    pytest.param(f"{LOCK}; continue_in_child(); os.close(descriptor); exit_parent()", WRITE, id="orphan"),
+    pytest.param(LOCK, f"exit_parent(); continue_in_child(); os.closerange(descriptor, descriptor + 1);"
+                       f"exit_parent(); {WRITE}", id="orphan-of-new-holder"),
+    pytest.param(f"{LOCK}; {MAP_LOCK_FILE}", WRITE, id="mapping"),
+    pytest.param(f"{LOCK}; {MAP_LOCK_FILE}", f"exit_parent(); os.setsid(); {WRITE}", id="inherited-mapping"),
+    pytest.param(LOCK_INTO_SOCKET, f"socket.recv_fds(receiver, 1, 1); {WRITE}", id="socket"),
+    pytest.param(LOCK, "open('data').read()", id="read"),
+    pytest.param(LOCK, f"{MAP}\n{STORE_INTO_CACHED_PAGE}os.closerange(descriptor, descriptor + 1);"
+                       "mapping.flush()", id="store-before-close", marks=requires_root)])
+def test_restart_fences_a_holder(start_cluster, mount_point, first_source, second_source):
+    cluster = start_cluster(storage_count=1)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    with contextlib.ExitStack() as stack:
+        holder = start_holder(stack, mount_point, first_source, f"os.chdir(sys.argv[1]); {second_source}")
+        restart_mount(cluster, mount_process, mount_point)
+        run_next_holder(directory)
+        assert resume_holder(holder, mount_point / "data") == "EIO\n"
+    assert (directory / "data").read_bytes() == b"next"
+
+
+@pytest.mark.parametrize("is_killed", [False, pytest.param(True, marks=pytest.mark.slow)])
+def test_fence_lasts_from_the_contention_until_the_holder_ends(start_cluster, mount_point, is_killed):
+    cluster = start_cluster(storage_count=1)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    with contextlib.ExitStack() as stack:
+        holder = start_holder(stack, mount_point, LOCK, f"os.chdir(sys.argv[1]); {WRITE}")
+        for _ in range(2):
+            mount_process = restart_mount(cluster, mount_process, mount_point, is_killed)
+        (mount_point / "uncontended").mkdir()
+        run_next_holder(directory)
+        with expect_error(errno.EIO):
+            (mount_point / "contended").mkdir()
+        assert holder.communicate("\n")[0] == "EIO\n"
+    wait_until(lambda: try_mkdir(mount_point / "recovered"), "the fence has ended")
+    assert sorted(os.listdir(directory)) == ["data", "lock", "recovered", "uncontended"]
+    assert (directory / "data").read_bytes() == b"next"
+
+
+@requires_root
+def test_restart_fences_a_holder_on_a_bind_mount(start_cluster, mount_point, tmp_path):
+    cluster, bind_path = start_cluster(storage_count=1), tmp_path / "bind"
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    bind_path.mkdir()
+    run_program("mount", "--bind", mount_point, bind_path)
+    with contextlib.ExitStack() as stack:
+        stack.callback(run_program, "umount", "--lazy", "--no-canonicalize", bind_path)
+        holder = start_holder(stack, bind_path, LOCK, f"os.chdir('{mount_point}'); {WRITE}")
+        restart_mount(cluster, mount_process, mount_point)
+        run_next_holder(directory)
+        assert holder.communicate("\n")[0] == "EIO\n"
+    assert (directory / "data").read_bytes() == b"next"
