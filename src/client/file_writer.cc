@@ -28,6 +28,10 @@ Task<Result<ChangeContentsReply>> send_attribute_change(ShardCaller& caller, Set
           reply.is_invalidation_pending && (change.size || change.mode || change.user_id || change.group_id)};
 }
 
+bool is_from_mapping(WriteSource source) {
+  return source == WriteSource::kMapping || source == WriteSource::kLeasedMapping;
+}
+
 // `inode_id` is read when the operation runs.
 template <typename Request>
 auto bind_mutation(ShardCaller& caller, const InodeId& inode_id, Request request) {
@@ -80,8 +84,8 @@ Task<> FileWriter::wait_for_buffer_space() {
 
 Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source) {
   for (uint64_t position = 0; position < data.size();) {
-    co_await wait_for_buffer_space();
-    if (source != WriteSource::kMapping) RIDGE_CO_TRY(report_failure(caller));
+    if (source != WriteSource::kLeasedMapping) co_await wait_for_buffer_space();
+    if (!is_from_mapping(source)) RIDGE_CO_TRY(report_failure(caller));
     select_lease(source);
     if (open_append_) seal_buffer(*open_append_);
 
@@ -126,9 +130,9 @@ std::unique_ptr<FileWriter::Change> FileWriter::create_buffer(const Credentials&
 
 void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data,
                                WriteSource source) {
-  const uint64_t caller_id = source == WriteSource::kMapping ? kMappingCallerId : caller.id;
+  const uint64_t caller_id = is_from_mapping(source) ? kMappingCallerId : caller.id;
   if (std::ranges::count(change.caller_ids, caller_id) == 0) change.caller_ids.push_back(caller_id);
-  if (source == WriteSource::kMapping) change.write_back_caller_id = caller.id;
+  if (is_from_mapping(source)) change.write_back_caller_id = caller.id;
   if (caller.credentials.user_id != 0) change.credentials = caller.credentials;
   ExtentBuffer& buffer = change.buffer;
   last_write_time_ = std::max(get_runtime().get_wall_time(),

@@ -79,6 +79,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // True once any writer of this process has discarded its buffers. Async-signal-safe.
   static bool has_any_failed();
 
+  Task<> wait_for_buffer_space();
   Task<Status> write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source);
   Task<Status> append(const Caller& caller, ByteChain data, WriteSource source);
   Task<Result<Attributes>> set_attributes(Credentials credentials, AttributeChange change);
@@ -143,7 +144,6 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   std::unique_ptr<Change> create_buffer(const Credentials& credentials,
                                         std::optional<ChunkIndex> chunk_index);
-  Task<> wait_for_buffer_space();
   void seal_idle_buffers();
   void add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data,
                      WriteSource source = WriteSource::kCall);

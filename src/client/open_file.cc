@@ -202,6 +202,8 @@ void OpenFile::set_lease_incarnation(uint64_t incarnation) {
   handle_->writer->set_lease_incarnation(incarnation);
 }
 
+Task<> OpenFile::wait_for_buffer_space() { return handle_->writer->wait_for_buffer_space(); }
+
 bool OpenFile::has_unleased_changes() const { return handle_->writer->has_unleased_changes(); }
 
 Task<Status> OpenFile::truncate_on_open() {

@@ -13,6 +13,7 @@ enum class WriteSource : uint8_t {
   kCall,        // The application gets the result.
   kLeasedCall,  // The same under the range lease of OpenFile::set_lease_incarnation().
   kMapping,     // The kernel writes back a mapped page, so an earlier failed save does not refuse the bytes.
+  kLeasedMapping,  // The same under that lease. The write does not suspend, so wait_for_buffer_space() first.
 };
 
 // Stands for the incarnation of the range lease that a deferred create will get.
@@ -82,6 +83,7 @@ class OpenFile {
   void set_lease_incarnation(uint64_t incarnation);
   // True while a change without a range lease is not committed. Later bytes then count as unleased too.
   bool has_unleased_changes() const;
+  Task<> wait_for_buffer_space();
   // These two are ordered after the buffered writes, and are durable when they return.
   Task<Status> truncate(uint64_t size);
   Task<Status> punch_hole(ByteRange range);

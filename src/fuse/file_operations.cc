@@ -26,7 +26,8 @@ RangeLeases& get_range_leases(const Request& request) {
 }
 
 // The reply must follow PageCache::read_pages() without a suspension, so the check of the fences precedes it.
-Task<Result<ByteChain>> read_fenced_pages(Request& request, OpenFile& file, ByteRange range) {
+Task<Result<ByteChain>> read_fenced_pages(Request& request, OpenFile& file, ByteRange range,
+                                          bool is_spliced) {
   MountContext& context = request.get_context();
   ShardCaller& caller = context.client.get_shard_caller();
   const LockFences& fences = caller.get_lock_fences();
@@ -36,7 +37,8 @@ Task<Result<ByteChain>> read_fenced_pages(Request& request, OpenFile& file, Byte
   while (true) {
     const TimePoint deadline = get_time() + kFenceValidityPeriod;
     RIDGE_CO_TRY(co_await caller.check_fences(user_id));
-    Result<ByteChain> data = co_await context.page_cache.read_pages(file, range, request.get_thread_id());
+    Result<ByteChain> data =
+        co_await context.page_cache.read_pages(file, range, request.get_thread_id(), is_spliced);
     if (!data || !fences.has_fences() || get_time() < deadline) co_return data;
   }
 }
@@ -44,17 +46,20 @@ Task<Result<ByteChain>> read_fenced_pages(Request& request, OpenFile& file, Byte
 Task<Status> handle_read(Request& request, fuse_file_info info, uint64_t offset, size_t size) {
   request.mark_as_repeatable();
   const auto handle = get_handle(request, info.fh);
+  bool is_spliced = false;
   // Only direct reads have a lock owner.
   if (info.lock_owner == 0) {
     request.mark_as_page_fault();
-    if (co_await find_spliced_file_size(request.get_thread_id())) request.mark_as_repeatable();
+    is_spliced = (co_await find_spliced_file_size(request.get_thread_id())).has_value();
+    if (is_spliced) request.mark_as_repeatable();
   } else {
     request.mark_as_direct_read();
     RIDGE_CO_TRY(co_await get_range_leases(request).wait_for_other_writes(handle->leased_inode_id,
                                                                           {offset, offset + size}));
   }
-  auto read = info.lock_owner != 0 ? handle->file.read(offset, size)
-                                   : read_fenced_pages(request, handle->file, {offset, offset + size});
+  auto read = info.lock_owner != 0
+                  ? handle->file.read(offset, size)
+                  : read_fenced_pages(request, handle->file, {offset, offset + size}, is_spliced);
   RIDGE_CO_ASSIGN(ByteChain data, co_await read);
   // The kernel pads a short page with zeros up to its size of the file.
   if (info.lock_owner == 0 && data.size() < size) RIDGE_CO_TRY(check_mount_path(request));

@@ -22,6 +22,11 @@ constexpr Duration kInodeLockTimeout = 1s;
 constexpr Duration kWriteBackTimeout = 10s;
 constexpr size_t kMaxReadRangeCount = 256;
 constexpr size_t kMaxSizeRangeCount = 256;
+constexpr uint64_t kMaxSplicedSnapshotBytes = 32 * kMiB;  // Of each file.
+constexpr uint64_t kSnapshotMemoryDivisor = 8;            // Of the host's memory, for all files.
+// A write-back with more changed ranges than one in this many bytes is merged with the file's bytes.
+constexpr uint64_t kMinBytesPerRange = 128;
+constexpr Duration kMergeTimeout = 5s;
 
 }  // namespace
 
@@ -173,7 +178,8 @@ bool PageCache::may_keep_pages(InodeId inode_id) const {
   return file && file->has_started_page_read && file->drop_mutex.get_used_count() == 0;
 }
 
-Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, pid_t thread_id) {
+Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, pid_t thread_id,
+                                              bool is_spliced) {
   const InodeId inode_id = file.get_inode_id();
   const std::shared_ptr<File> state = find_file(inode_id);
   if (!state)
@@ -232,7 +238,12 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
     RIDGE_CO_TRY(add_pages_to_watchdog(inode_id, range.end));
     if (bounds.has_padded_page()) state->add_possible_size(end_offset);
     state->has_pages = true;
-    if (state->has_writable_handle) mapped_inode_ids_.insert(inode_id);
+    // mmap(2) drops the file's pages, so each page that gets a store was read after an open with O_RDWR.
+    if (state->has_writable_handle) {
+      mapped_inode_ids_.insert(inode_id);
+      state->snapshots.record_read(range.begin, data, is_spliced);
+      tasks_.spawn(limit_snapshots(inode_id));
+    }
     state->recently_read_ranges = state->recently_read_ranges.size() < kMaxReadRangeCount
                                       ? unite_ranges(state->recently_read_ranges, {range})
                                       : RangeList{kWholeFile};
@@ -242,6 +253,19 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
     state->add_thread(thread_id);
     co_return data;
   }
+}
+
+Task<> PageCache::limit_snapshots(InodeId inode_id) {
+  static const uint64_t max_size_bytes = ::sysconf(_SC_PHYS_PAGES) * ::getpagesize() / kSnapshotMemoryDivisor;
+  if (files_.at(inode_id)->snapshots.get_spliced_size_bytes() <= kMaxSplicedSnapshotBytes) {
+    const auto get_size_bytes = [this](InodeId id) { return files_.at(id)->snapshots.get_size_bytes(); };
+    uint64_t size_bytes = 0;
+    for (const InodeId mapped_id : mapped_inode_ids_) size_bytes += get_size_bytes(mapped_id);
+    if (size_bytes <= max_size_bytes) co_return;
+    inode_id = std::ranges::max(mapped_inode_ids_, {}, get_size_bytes);
+  }
+  co_await yield_now();  // The reply to the read must precede the drop.
+  if (may_keep_pages(inode_id)) co_await drop_pages(inode_id);
 }
 
 // A refresh sets the size and then waits for the locked pages, so a page read cannot wait for its end.
@@ -507,19 +531,52 @@ Task<Status> PageCache::extend_last_page(InodeId inode_id, File& file, uint64_t 
   co_return {};
 }
 
+// A drop waits for this write-back, and must not outlast the content lease.
+Task<bool> PageCache::write_merged_ranges(OpenFile& file, const File& state, uint64_t offset, ByteChain data,
+                                          const RangeList& ranges) {
+  const InodeId inode_id = file.get_inode_id();
+  const ByteRange range{offset, offset + data.size()};
+  const Bytes pages = data.flatten();
+  const auto merge_stores = [&](const ByteChain& saved_bytes) -> std::optional<ByteChain> {
+    if (saved_bytes.size() != range.size() ||
+        std::ranges::any_of(state.changing_ranges, [&](ByteRange changing_range) {
+          return !intersect_range(changing_range, range).empty();
+        }))
+      return std::nullopt;
+    std::string merged = saved_bytes.to_string();
+    for (const ByteRange changed_range : ranges)
+      std::copy_n(pages.data() + (changed_range.begin - offset), changed_range.size(),
+                  &merged[changed_range.begin - offset]);
+    return ByteChain(Bytes::copy_from(merged));
+  };
+  for (const TimePoint deadline = get_time() + kMergeTimeout;;) {
+    const Duration timeout =
+        std::min(deadline, std::max(leases_.get_expiry_time(inode_id), get_time())) - get_time();
+    if (timeout <= 0s) co_return false;
+    const auto status =
+        co_await with_timeout(timeout, get_range_leases().modify_bytes(inode_id, file, range, merge_stores));
+    if (status && !status->has_error_code(ErrorCode::kConflict)) co_return status->has_value();
+  }
+}
+
 Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain data) {
-  RangeList ranges = {{offset, offset + data.size()}};
   const std::shared_ptr<File> state = files_.at(file.get_inode_id());
   const uint64_t id = *state->write_back_ids.insert(++state->write_back_count).first;
   const absl::Cleanup finish_write_back = [&] {
     state->write_back_ids.erase(id);
     state->write_back_finished.notify_all();
   };
+  RangeList ranges = state->snapshots.find_changed_ranges(offset, data);
   for (const ByteRange range : state->changing_ranges) ranges = subtract_ranges(ranges, {range});
-  for (const ByteRange range : ranges) {
-    RIDGE_CO_TRY(co_await file.write(range.begin, data.slice(range.begin - offset, range.size()),
-                                     WriteSource::kMapping));
+  // Small integers in a new file leave hundreds of ranges in each page, which are slow to commit.
+  if (ranges.size() <= 1 || ranges.size() <= data.size() / kMinBytesPerRange ||
+      !co_await write_merged_ranges(file, *state, offset, data, ranges)) {
+    for (const ByteRange range : ranges) {
+      RIDGE_CO_TRY(co_await file.write(range.begin, data.slice(range.begin - offset, range.size()),
+                                       WriteSource::kMapping));
+    }
   }
+  state->snapshots.record_write_back(offset, data);
   co_return {};
 }
 
@@ -589,6 +646,7 @@ Task<> PageCache::run_drop(InodeId inode_id, std::shared_ptr<File> file, std::sh
   const Semaphore::Permit permit = co_await file->drop_mutex.acquire();
   if (!std::exchange(file->has_pages, false) && file->reads.empty()) co_return;
   file->dropping_size_bounds = std::exchange(file->size_bounds, {});
+  const uint64_t read_count = file->snapshots.get_read_count();
   // An open is tried first, because a thread that waits for a locked page in a notification survives SIGKILL.
   // At the page of a delayed read, it would block a thread that the refresh for that read needs.
   const TimePoint deadline = get_time() + kDropTimeout;
@@ -600,6 +658,7 @@ Task<> PageCache::run_drop(InodeId inode_id, std::shared_ptr<File> file, std::sh
         co_await with_timeout(kDropTimeout, refresher_.drop_pages(inode_id, file->has_writable_handle));
   }
   if (is_dropped != true) co_await invalidate_range(inode_id, *file, {0, kMaxFileSize});
+  file->snapshots.erase_reads(read_count);
   // A splice takes the last page, and only then the size.
   if (file->dropping_size_bounds.has_padded_page())
     co_await wait_for_preempted_threads({file->thread_ids.begin(), file->thread_ids.end()});

@@ -3,12 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <unistd.h>
 
 #include <list>
 
 #include "client/namespace/content_leases.h"
 #include "fuse/forced_size_tracker.h"
 #include "fuse/inode_refresher.h"
+#include "fuse/page_snapshots.h"
 #include "fuse/page_watchdog.h"
 
 namespace ridge {
@@ -47,7 +49,7 @@ class PageCache final : private ExternalCache {
   // False if an open must drop the file's pages, because they may be from before its lease.
   bool may_keep_pages(InodeId inode_id) const;
   // Reads `range` for the page cache. Reply with the result without suspending.
-  Task<Result<ByteChain>> read_pages(OpenFile& file, ByteRange range, pid_t thread_id);
+  Task<Result<ByteChain>> read_pages(OpenFile& file, ByteRange range, pid_t thread_id, bool is_spliced);
   // Call it before a reply after which the kernel's size of the file may be `size`.
   Task<> prepare_size_reply(InodeId inode_id, uint64_t size);
   // The same for a reply with `attributes`. The pages are then at least as new as those.
@@ -111,7 +113,7 @@ class PageCache final : private ExternalCache {
   // reply.
   Task<Status> run_extensible_write(InodeId inode_id, ByteRange range, uint64_t old_size,
                                     Task<Status> change);
-  // Handles the kernel's write-back of dirty pages.
+  // Handles the kernel's write-back of dirty pages. It keeps other clients' changes of their other bytes.
   Task<Status> write_pages(OpenFile& file, uint64_t offset, ByteChain data);
   // Returns true if write_pages() was called since the file's first open.
   bool has_written_pages(InodeId inode_id) const;
@@ -181,6 +183,7 @@ class PageCache final : private ExternalCache {
     absl::btree_set<pid_t> thread_ids;  // That have opened the file or read pages.
     Semaphore drop_mutex{1};
     bool is_repeating_refresh = false;
+    PageSnapshots snapshots{static_cast<uint64_t>(::getpagesize())};  // Since `has_writable_handle`.
   };
 
   // Returns the kernel's size if it is known to be below `size`, and the file may have pages.
@@ -198,6 +201,12 @@ class PageCache final : private ExternalCache {
   std::shared_ptr<File> find_file(InodeId inode_id) const;
   std::shared_ptr<File> begin_locked_request(InodeId inode_id);
   Status add_pages_to_watchdog(InodeId inode_id, uint64_t end_offset);
+  // Drops the pages of a file if their snapshots need too much memory.
+  Task<> limit_snapshots(InodeId inode_id);
+  // Writes `ranges` of `data`, which starts at `offset`, together with the file's bytes between them. Returns
+  // false if it has written nothing.
+  Task<bool> write_merged_ranges(OpenFile& file, const File& state, uint64_t offset, ByteChain data,
+                                 const RangeList& ranges);
   TimePoint compute_watchdog_deadline(InodeId inode_id, TimePoint now);
   Task<> renew_watchdog_deadline();
   Task<Status> extend_last_page(InodeId inode_id, File& file, uint64_t size, Task<Status> change);

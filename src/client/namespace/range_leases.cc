@@ -116,6 +116,25 @@ Task<Status> RangeLeases::append_bytes(InodeId inode_id, OpenFile& handle, ByteC
   co_return {};
 }
 
+Task<Status> RangeLeases::modify_bytes(InodeId inode_id, OpenFile& handle, ByteRange range,
+                                       std::function<std::optional<ByteChain>(const ByteChain&)> modify) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) co_return make_error(ErrorCode::kInvalidArgument, "inode {} is not open for writing", inode_id);
+  if (handle.has_unleased_changes()) co_await handle.flush();
+  co_await handle.wait_for_buffer_space();
+  const uint64_t recall_count = file->recall_count;
+  RIDGE_CO_ASSIGN(const uint64_t incarnation,
+                  co_await lease_range(inode_id, *file, RangeLeaseAction::kWrite, range));
+  RIDGE_CO_ASSIGN(const ByteChain old_bytes, co_await handle.read(range.begin, range.size()));
+  if (file->recall_count != recall_count || file->incarnation != incarnation || handle.has_unleased_changes())
+    co_return make_error(ErrorCode::kConflict, "the lease on inode {} does not cover the write", inode_id);
+  std::optional<ByteChain> new_bytes = modify(old_bytes);
+  if (!new_bytes)
+    co_return make_error(ErrorCode::kRefused, "the bytes of inode {} cannot be modified", inode_id);
+  handle.set_lease_incarnation(incarnation);
+  co_return co_await handle.write(range.begin, std::move(*new_bytes), WriteSource::kLeasedMapping);
+}
+
 void RangeLeases::invalidate_leases(InodeId inode_id) {
   if (const std::shared_ptr<File> file = find_file(inode_id)) file->invalidate_leases();
 }

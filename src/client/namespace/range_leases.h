@@ -52,6 +52,11 @@ class RangeLeases {
   bool has_whole_file(InodeId inode_id) const { return files_.at(inode_id)->has_whole_file; }
   // OpenFile::append(). It is leased only on the file's only writer, and is buffered in any case.
   Task<Status> append_bytes(InodeId inode_id, OpenFile& handle, ByteChain data);
+  // Buffers the result of `modify` for the bytes of `range` as stores of a mapping. No other client changes
+  // them in between. It buffers nothing if it fails or is cancelled. After kConflict another call can
+  // succeed.
+  Task<Status> modify_bytes(InodeId inode_id, OpenFile& handle, ByteRange range,
+                            std::function<std::optional<ByteChain>(const ByteChain&)> modify);
 
   // The next call on the file then asks the shard.
   void invalidate_leases(InodeId inode_id);

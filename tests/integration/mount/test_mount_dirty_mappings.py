@@ -78,7 +78,7 @@ def test_seek_finds_a_store_into_a_hole(directories: Directories) -> None:
         os.ftruncate(descriptor, 1 << 20)
         with mmap.mmap(descriptor, 0) as mapping:
             mapping[5000] = 1
-            assert os.lseek(descriptor, 0, os.SEEK_DATA) == 4096
+            assert os.lseek(descriptor, 0, os.SEEK_DATA) == 5000
             mapping[9000] = 1
             assert os.lseek(descriptor, 4096, os.SEEK_HOLE) == 12288
 
