@@ -28,6 +28,7 @@ class ShardService final : public LeaderService {
     namespace_.add_handlers(service_);
     service_.add_handler(&shard_.get_audit_log(), &AuditLog::read_page);
     service_.add_handler(this, &ShardService::handle_close_session);
+    service_.add_handler(this, &ShardService::handle_get_incarnation);
     service_.add_handler(this, &ShardService::handle_report_close);
     service_.add_handler(this, &ShardService::handle_get_minimum_issue_time);
     service_.add_handler(&shard_.get_leases(), &LeaseTable::poll_recalls);
@@ -78,6 +79,16 @@ class ShardService final : public LeaderService {
     const SessionTable::Session* session = shard_.get_sessions().find_active(request.header.session_id);
     if (session != nullptr && session->key_id == identity.key_id) get_lifetime().record_close(request);
     co_return EmptyReply{};
+  }
+
+  Task<Result<GetIncarnationReply>> handle_get_incarnation(const Identity& identity,
+                                                           GetIncarnationRequest request) {
+    const auto get_incarnation = [&](RequestContext& context) -> Result<GetIncarnationReply> {
+      RIDGE_TRY(shard_.activate_session(context));
+      return GetIncarnationReply{shard_.get_sessions().find_active(context.session_id)->incarnation};
+    };
+    co_return co_await shard_.run_read<GetIncarnationReply>(identity, request.header, InodeId{},
+                                                            get_incarnation);
   }
 
   Task<Result<EmptyReply>> handle_wait_for_invalidation(const Identity& identity,

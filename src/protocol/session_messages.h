@@ -189,6 +189,19 @@ struct ReportCloseRequest {
   uint64_t close_report_count = 0;  // Of the session, including this one.
 };
 
+struct GetIncarnationReply {
+  uint64_t incarnation = 0;
+};
+
+// Opens, renews or resumes the session, and returns its incarnation. Safe to retry.
+struct GetIncarnationRequest {
+  static constexpr MethodId kMethod = 403;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = GetIncarnationReply;
+
+  RequestHeader header;
+};
+
 // Fails with kIo if `fence` is invalid. Otherwise its locks last for another session timeout. Safe to retry.
 struct ConfirmFenceRequest {
   static constexpr MethodId kMethod = 423;

@@ -273,6 +273,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                TestLockRequest::kMethod,
                                                AnnounceCloseRequest::kMethod,
                                                ConfirmLocksRequest::kMethod,
+                                               GetIncarnationRequest::kMethod,
                                                ConfirmFenceRequest::kMethod,
                                                ListLockHoldersRequest::kMethod,
                                                AcquireGrantRequest::kMethod,

@@ -90,6 +90,7 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<TestLockRequest>,
                                 &RequestFuzzer::send_to_shard<AnnounceCloseRequest>,
                                 &RequestFuzzer::send_to_shard<ConfirmLocksRequest>,
+                                &RequestFuzzer::send_to_shard<GetIncarnationRequest>,
                                 &RequestFuzzer::send_to_shard<ConfirmFenceRequest>,
                                 &RequestFuzzer::send_to_shard<ListLockHoldersRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForFileRequest>,
