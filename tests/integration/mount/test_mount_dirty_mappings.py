@@ -80,7 +80,7 @@ def test_seek_finds_a_store_into_a_hole(directories: Directories) -> None:
             mapping[5000] = 1
             assert os.lseek(descriptor, 0, os.SEEK_DATA) == 5000
             mapping[9000] = 1
-            assert os.lseek(descriptor, 4096, os.SEEK_HOLE) == 12288
+            assert os.lseek(descriptor, 9000, os.SEEK_HOLE) == 9001
 
 
 def test_write_back_does_not_undo_a_truncating_open(shared_cluster: Cluster, directories: Directories,
