@@ -15,7 +15,7 @@ without its records. Models that did not write the code found two ways:
 **Cost.** Not measured. A sequential writer has one open buffer, so nothing changes for it. With several streams in one file, each complete chunk cuts the open
 chunks of the others in two layers.
 
-**Remaining case.** The blob limit is applied with the layout at the time of the writes. If a file with immediate sync gains mirrors or units before the commit,
-and the group then has over 65,536 blobs, it is still divided.
+**More mirrors.** A file with immediate sync can gain mirrors or units before the commit, so its groups have at most the 227 chunks that fit with the widest layout.
+That limit would make scattered writers with delayed sync store many more layers. So a group that outgrows a commit after a change from delayed to immediate sync fails its save.
 
 **Tests.** `SaveOrder.*`.

@@ -44,6 +44,6 @@ made any commit whose reply shows no lost chunk and no pending pass, which is th
 With immediate sync that request visits every chunk that the handle has written since its last `fsync`. An unlock covers only the writes since the last sync of any kind.
 
 **Limits.** Damage that neither the shard nor the asked target has reported is like damage just after the call. The link of an unnamed upload refuses lost chunks,
-but does not wait for a pass that began after the upload's check.
+and waits for a pass unless the upload's check began with the present cluster map. Waiting for every pass would stall all streams after each restart.
 
 **Tests.** `SaveCheckTest.*`, `test_mount_confirmed_saves.py`, and three planted bugs for `check_damaged_saves`.

@@ -9,7 +9,7 @@ in each of its 8 attempts, and failed. A model that did not write the code found
 | Accept the write, and let resync fill the new mirror | Not built. It breaks the promise that no change makes a mirror stale |
 | After a conflict, let mirror commands on that file wait for the session's next commit | Chosen, with the first: `LayoutHolds`. Appends reserve the end of a file in the same way |
 
-A hold lasts at most 2 s plus 0.2 s for each MiB, up to 60 s, so a dead writer delays a command only that long. A longer upload, or one through a staging file,
-gets no error but repeats for as long as the conversions do.
+A hold lasts at most 2 s plus 0.2 s for each MiB, up to 60 s, so a dead writer delays a command only that long. A put through a staging file gets one too.
+A longer upload at first repeated for as long as the conversions did. A put now fails after 16 such uploads.
 
 **Tests.** `ImmediateSync.SlowPutEndsBesideEndlessConversions`, `test_immediate_copy_ends_beside_conversions`.

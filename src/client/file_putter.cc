@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/simulation_hooks.h"
+#include "client/layout_conflicts.h"
 #include "client/oversized_put.h"
 #include "client/save_check.h"
 #include "layout/health.h"
@@ -195,6 +196,7 @@ Task<Result<InodeReply>> FilePutter::store_and_commit(const Credentials& credent
   std::optional<FileLayout> fetched_layout;  // Replaces `layout` after a conflict.
   // Set if the name leads to a file on another shard, whose blobs need a grant of that shard.
   std::optional<InodeId> remote_inode_id;
+  LayoutConflictCounter layout_conflicts;
   for (int attempt_count = 1;; ++attempt_count) {
     const ShardId shard_id = remote_inode_id ? get_shard_id(*remote_inode_id)
                                              : context_.names.get_name_shard(link.directory_id, link.name);
@@ -217,7 +219,10 @@ Task<Result<InodeReply>> FilePutter::store_and_commit(const Credentials& credent
       remote_inode_id.reset();
     } else if (code == ErrorCode::kConflict) {
       RIDGE_CO_ASSIGN(FileLayout new_layout, co_await fetch_put_layout(context_, credentials, link, options));
-      if (have_mirrors_changed(fetched_layout ? *fetched_layout : layout, new_layout)) --attempt_count;
+      if (have_mirrors_changed(fetched_layout ? *fetched_layout : layout, new_layout)) {
+        RIDGE_CO_TRY(layout_conflicts.count_conflict());
+        --attempt_count;
+      }
       fetched_layout = std::move(new_layout);
     } else if (!should_store_again(code)) {
       co_return reply;

@@ -93,7 +93,7 @@ Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain 
     const uint64_t chunk_offset = (offset + position) % kChunkSize;
     const uint64_t length = std::min(data.size() - position, kChunkSize - chunk_offset);
     if (!open_chunks_.contains(index) &&
-        open_chunks_.size() >= get_max_commit_chunk_count(*layout_, kMaxBatchChunkCount))
+        open_chunks_.size() >= get_max_group_chunk_count(*layout_, kMaxBatchChunkCount))
       seal_buffers();
     if (open_chunks_.empty()) open_extent_count_ = 0;
     std::unique_ptr<Change>& slot = open_chunks_[index];

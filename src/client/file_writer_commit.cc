@@ -128,11 +128,11 @@ Task<size_t> FileWriter::wait_for_batch() {
     const ChunkWrite& chunk = (*change.stored_chunks)->front()->upload.get_shape();
     blob_count += count_blobs(chunk);
     range_count += chunk.layer.ranges.size();
-    if (blob_count > kMaxCommitBlobCount || range_count > kMaxBatchRangeCount) break;
+    // A group is never divided. One that has outgrown a commit, after a change to immediate sync, fails.
+    if ((blob_count > kMaxCommitBlobCount && group_end_index > 0) || range_count > kMaxBatchRangeCount) break;
     chunk_indexes.insert(chunk.index);
     if (!change.is_grouped_with_next) group_end_index = change_count + 1;
   }
-  // A group exceeds a batch only if the file has gained mirrors or units since the group was sealed.
   co_return group_end_index > 0 ? group_end_index : change_count;
 }
 

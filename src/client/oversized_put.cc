@@ -1,5 +1,6 @@
 #include "client/oversized_put.h"
 
+#include "client/layout_conflicts.h"
 #include "client/open_file_handle.h"
 #include "client/save_check.h"
 #include "protocol/replacement_messages.h"
@@ -69,14 +70,17 @@ Task<Result<std::optional<Attributes>>> overwrite_with_oversized_source(ClientCo
                                                                         const PutOptions& options) {
   if (options.create_mode != CreateMode::kOpenExisting) co_return std::optional<Attributes>();
   std::optional<FileLayout> previous_layout;
+  LayoutConflictCounter layout_conflicts;
   for (int attempt_count = 1;; ++attempt_count) {
     const Result<InodeReply> reply =
         co_await context.names.lookup(credentials, link.directory_id, link.name, {.access = kWriteAccess});
     if (reply.has_error_code(ErrorCode::kNotFound)) co_return std::optional<Attributes>();
     RIDGE_CO_TRY(reply);
     RIDGE_CO_TRY(require_regular_file(reply->attributes));
-    if (previous_layout && reply->layout && have_mirrors_changed(*previous_layout, *reply->layout))
+    if (previous_layout && reply->layout && have_mirrors_changed(*previous_layout, *reply->layout)) {
+      RIDGE_CO_TRY(layout_conflicts.count_conflict());
       --attempt_count;
+    }
     previous_layout = reply->layout;
     const Result<Attributes> attributes =
         co_await replace_contents(context,

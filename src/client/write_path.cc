@@ -69,6 +69,12 @@ size_t get_max_commit_chunk_count(const FileLayout& layout, size_t limit) {
   return std::min(limit, kMaxCommitBlobCount / blob_count);
 }
 
+size_t get_max_group_chunk_count(const FileLayout& layout, size_t limit) {
+  if (layout.sync_mode != SyncMode::kImmediate) return get_max_commit_chunk_count(layout, limit);
+  return std::min(
+      limit, kMaxCommitBlobCount / (size_t{kMaxDataMirrorCount} * (kMaxDataUnitCount + kMaxParityUnitCount)));
+}
+
 bool have_mirrors_changed(const FileLayout& old_layout, const FileLayout& new_layout) {
   return get_mirror_set(old_layout) != get_mirror_set(new_layout) ||
          old_layout.sync_mode != new_layout.sync_mode ||

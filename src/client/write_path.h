@@ -41,6 +41,9 @@ class WritePath {
 // Returns how many chunks of a file with `layout` always fit in one commit, up to `limit`.
 size_t get_max_commit_chunk_count(const FileLayout& layout, size_t limit);
 
+// The same for chunks that must be stored again for whatever mirrors an immediate file has at their commit.
+size_t get_max_group_chunk_count(const FileLayout& layout, size_t limit);
+
 // True if a mirror command lies between the layouts. A conflict that it causes is no failed attempt.
 bool have_mirrors_changed(const FileLayout& old_layout, const FileLayout& new_layout);
 

@@ -48,7 +48,9 @@ Result<ReplaceContentsReply> ContentService::begin_replacement(RequestContext& c
       transaction, get_parent_id(inode),
       {.byte_count = staging_layout.size - std::min(staging_layout.size, layout.size)},
       {get_parent_id(staging_inode)}));
-  RIDGE_TRY(edit.get_editor().begin_replacement(staging_layout));
+  const Status status = edit.get_editor().begin_replacement(staging_layout);
+  state_.layout_holds.record_result(inode.id, context.session_id, staging_layout.size, status);
+  RIDGE_TRY(status);
 
   RIDGE_RECORD_BRANCH("contents replaced from a staging file");
   // A removal of a mirror that is in progress has not read the new blobs, which may be hours old.

@@ -105,6 +105,10 @@ void FileStore::count_name_change(const Inode& inode) {
   if (change != FileCounts()) implementation_->state->totals.add_counts(inode.id, change);
 }
 
+Status FileStore::check_upload(Transaction& transaction, const Inode& inode) {
+  return implementation_->save_check_service.check_upload(transaction, inode);
+}
+
 void FileStore::record_move(InodeId inode_id) { implementation_->move_log.record_move(inode_id); }
 
 void FileStore::delete_file(Transaction& transaction, Inode& inode) {

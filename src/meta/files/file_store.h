@@ -34,6 +34,9 @@ class FileStore {
   // `truncating_session_id` is set for O_TRUNC, and is otherwise zero.
   Status truncate_file(Transaction& transaction, Inode& inode, uint64_t size,
                        SessionId truncating_session_id);
+  // Call it before an unnamed file gets a name. Returns kDataUnavailable if it has lost bytes, and kBusy
+  // while a pass may find a loss that the upload's check did not cover.
+  Status check_upload(Transaction& transaction, const Inode& inode);
   // Updates the counters. Call it as soon as the inode has got its first name or lost its last one.
   void count_name_change(const Inode& inode);
   // Call it when an inode of any type is renamed or linked, so that a wait for its tree finds it.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kPageChunkCount = RIDGE_STEP_SIZE(256);
 constexpr size_t kMaxRepairedChunkCount = 32;
+constexpr size_t kMaxCheckedUploadCount = 65536;
 constexpr Duration kMapFetchTimeout = 500ms;
 // With immediate sync, a target that is silent for this long is replaced. Each retry adds as much.
 constexpr Duration kMinProbeTimeout = 500ms;
@@ -65,6 +66,18 @@ void SaveCheckService::add_handlers(RpcService& service) {
   service.add_handler(this, &SaveCheckService::check_saved_ranges);
 }
 
+Status SaveCheckService::check_upload(Transaction& transaction, const Inode& inode) {
+  const FileLayout& layout = inode.contents.layout;
+  if (layout.chunk_counts.lost > 0)
+    return make_error(ErrorCode::kDataUnavailable, "unnamed inode {} has lost bytes", inode.id);
+  const uint64_t map_epoch = state_.map_tracker.update_map(transaction).epoch;
+  if (layout.chunk_counts.total == 0 || state_.is_known_intact(layout) ||
+      (map_epoch == upload_map_epoch_ && checked_upload_ids_.contains(inode.id)))
+    return {};
+  RIDGE_RECORD_BRANCH("link of an upload waits for a pass");
+  return make_error(ErrorCode::kBusy, "the health of unnamed inode {} is not known yet", inode.id);
+}
+
 Status SaveCheckService::assess_page(RequestContext& context, const CheckSavedRangesRequest& request,
                                      const BlobCheck& check, Assessment& assessment) {
   RIDGE_ASSIGN(const Inode inode, state_.shard.get_inodes().load_file(context.transaction, request.inode_id));
@@ -79,6 +92,16 @@ Status SaveCheckService::assess_page(RequestContext& context, const CheckSavedRa
   assessment.reply.is_file_intact =
       !is_immediate && !request.should_be_readable && state_.is_known_intact(layout);
   if (assessment.reply.is_file_intact) return {};
+
+  // A second assessment has answers from before this map.
+  const bool is_first_assessment = check.missing_blob_ids.empty() && check.unreachable_target_ids.empty();
+  if (request.should_be_readable && request.ranges.front().begin == 0 && is_first_assessment &&
+      tracker.count_unchecked_targets() > 0) {
+    if (std::exchange(upload_map_epoch_, map->epoch) != map->epoch ||
+        checked_upload_ids_.size() >= kMaxCheckedUploadCount)
+      checked_upload_ids_.clear();
+    checked_upload_ids_.insert(inode.id);
+  }
 
   std::optional<ClusterMap> probed_map;
   if (const TargetSet& target_ids = check.unreachable_target_ids; !target_ids.empty())

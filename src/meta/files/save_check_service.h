@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "meta/files/blob_checker.h"
 #include "meta/files/chunk_resyncer.h"
 #include "protocol/save_check_messages.h"
@@ -13,6 +15,8 @@ class SaveCheckService {
   SaveCheckService(FileState& state, ChunkResyncer& resyncer) : state_(state), resyncer_(resyncer) {}
 
   void add_handlers(RpcService& service);
+  // See FileStore::check_upload().
+  Status check_upload(Transaction& transaction, const Inode& inode);
 
  private:
   struct Assessment;
@@ -29,6 +33,10 @@ class SaveCheckService {
 
   FileState& state_;
   ChunkResyncer& resyncer_;
+  // The uploads whose check began with the map of `upload_map_epoch_`, during a pass. Their links need not
+  // wait for it.
+  absl::flat_hash_set<InodeId> checked_upload_ids_;
+  uint64_t upload_map_epoch_ = 0;
 };
 
 }  // namespace ridge

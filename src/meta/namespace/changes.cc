@@ -39,9 +39,6 @@ Status check_new_hard_link(const Inode& inode) {
   if (inode.links.empty() && !inode.is_linkable) {
     return make_error(ErrorCode::kNotFound, "inode {} has been unlinked", inode.id);
   }
-  // An upload must not replace a file if it has lost bytes since its client checked it.
-  if (inode.is_linkable && inode.contents.layout.chunk_counts.lost > 0)
-    return make_error(ErrorCode::kDataUnavailable, "unnamed inode {} has lost bytes", inode.id);
   if (inode.links.size() >= kMaxLinkCount) {
     return make_error(ErrorCode::kTooManyLinks, "inode {} has the most hard links allowed, {}", inode.id,
                       kMaxLinkCount);
@@ -72,6 +69,7 @@ Status check_change(Namespace& services, RequestContext& context, const LinkChan
   RIDGE_TRY(inode);
   if (change.added_link && !inode->directory)
     RIDGE_TRY(check_link_quota(services.shard, context.transaction, *inode, change));
+  if (inode->is_linkable) RIDGE_TRY(services.files.check_upload(context.transaction, *inode));
   if (!change.removed_link) return check_new_hard_link(*inode);
   if (inode->directory && std::ranges::count(inode->links, *change.removed_link) == 0) {
     return make_error(ErrorCode::kCorrupt, "directory inode {} does not record its name {}; run 'ridge fsck'",

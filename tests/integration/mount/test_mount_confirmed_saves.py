@@ -8,7 +8,7 @@ import time
 import pytest
 from file_trees import MIB
 from harness import wait_until
-from mount_support import pause_processes, start_python
+from mount_support import mount_in_foreground, pause_processes, start_python
 
 # The test starts commands, and the close of an inherited descriptor by each would save the file.
 WRITER_SOURCE = """
@@ -109,6 +109,38 @@ def test_copy_does_not_commit_the_blobs_of_a_rolled_back_disk(start_cluster, tmp
     if sync_mode == "immediate":
         cluster.run_local("kill", "storage-1")
     assert cluster.read_file("/file") == contents
+
+
+def test_mount_does_not_commit_the_blobs_of_a_rolled_back_disk(start_cluster, tmp_path, mount_point):
+    cluster = start_cluster(storage_count=3)
+    cluster.run("policy", "set", "ridge:/", "-N", 1)
+    names = [f"storage-{index}" for index in range(3)]
+    mount_process = mount_in_foreground(cluster, mount_point)
+
+    def count_stored_bytes():
+        return sum(path.stat().st_blocks for path in cluster.directory.glob("storage-*/*/*segment*")) * 512
+
+    with start_python(WRITER_SOURCE, mount_point / "file") as writer:
+        assert run_statement(writer, "os.write(descriptor, b'old'); os.fsync(descriptor)") == "ok"
+        cluster.run_local("pause", *names)
+        for name in names:
+            shutil.copytree(cluster.directory / name, tmp_path / name)
+        cluster.run_local("resume", *names)
+        initial_bytes = count_stored_bytes()
+        # The mount stores the blob, but its commit waits for the metadata node.
+        assert run_statement(writer, f"os.pwrite(descriptor, b'x' * {4 * MIB}, 0)") == "ok"
+        cluster.run_local("kill", "meta-0")
+        print("os.fsync(descriptor)", file=writer.stdin, flush=True)
+        wait_until(lambda: count_stored_bytes() >= initial_bytes + 4 * MIB, "the blob is stored")
+        with pause_processes(mount_process.pid):
+            cluster.run_local("kill", *names)
+            for name in names:
+                shutil.rmtree(cluster.directory / name)
+                shutil.move(tmp_path / name, cluster.directory / name)
+            cluster.run_local("start", "meta-0", *names)
+            cluster.run("repair", "wait")
+        assert writer.stdout.readline().strip() == "ok"
+    assert cluster.read_file("/file") == b"x" * 4 * MIB
 
 
 def test_immediate_copy_ends_beside_conversions(start_cluster, tmp_path):

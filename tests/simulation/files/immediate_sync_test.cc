@@ -1,5 +1,6 @@
 #include "runtime/task_group.h"
 #include "simulation/files/file_cluster.h"
+#include "support/large_file.h"
 
 namespace ridge {
 namespace {
@@ -53,6 +54,70 @@ SIMULATION_TEST_F(ImmediateSync, SlowPutEndsBesideEndlessConversions) {
   EXPECT_GT(conversion_count, 1);
   EXPECT_LE(read_count, 3);
   co_await expect_contents(file);
+}
+
+SIMULATION_TEST_F(ImmediateSync, PutFailsIfTheMirrorsChangeDuringEachUpload) {
+  co_await start_cluster({.storage_count = 9});
+  const TestFile file = co_await put_file("file", 1000, kImmediateParity);
+  uint32_t upload_count = 0;
+  // The conversion waits for the end of the layout hold.
+  const auto convert_and_read = [&](ByteRange range) -> Task<Result<ByteChain>> {
+    if (range.begin > 0) co_return ByteChain();
+    if (++upload_count > 40) co_return Error{ErrorCode::kIo, "the put does not give up"};
+    co_await sleep_for(61s);
+    EXPECT_OK(co_await admin->convert_mirrors(
+        file.id, {.geometry = {3 + upload_count % 2, 1}, .sync_mode = SyncMode::kImmediate}));
+    co_return Bytes::take_string(make_random_bytes(100'000));
+  };
+  for (const uint64_t size : {uint64_t{100'000}, kLargeFileChunkCount * kChunkSize}) {
+    upload_count = 0;
+    EXPECT_ERROR(co_await client->put_file({}, file.name, FileSource{size, std::ref(convert_and_read)}),
+                 ErrorCode::kConflict);
+    co_await expect_contents(file);
+  }
+}
+
+SIMULATION_TEST_F(ImmediateSync, StagedPutEndsBesideEndlessConversions) {
+  co_await start_cluster({.storage_count = 9});
+  const TestFile file = co_await put_file("file", 1000, kImmediateParity);
+  int conversion_count = 0;
+  TaskGroup converter;
+  converter.spawn(convert_repeatedly(file.id, conversion_count));
+  int upload_count = 0;
+  const auto read_slowly = [&](ByteRange range) -> Task<Result<ByteChain>> {
+    if (range.begin > 0) co_return ByteChain();
+    if (++upload_count > 3) co_return Error{ErrorCode::kIo, "the mirror commands do not wait"};
+    co_await sleep_for(1s);
+    co_return co_await read_chunk_record("new", range);
+  };
+  EXPECT_OK(co_await client->put_file({}, file.name,
+                                      FileSource{kLargeFileChunkCount * kChunkSize, std::ref(read_slowly)}));
+  EXPECT_GT(conversion_count, 1);
+  co_await expect_chunk_records(*client, file.name, "new", 1);
+}
+
+SIMULATION_TEST_F(ImmediateSync, SaveIsNotDividedAfterTheFileGainsMirrors) {
+  constexpr ChunkIndex kChunkCount = 1700;
+  co_await start_cluster({.storage_count = 64});
+  const TestFile file = co_await put_file("file", 0, kImmediateMirrors);
+  CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, file.name, O_WRONLY));
+  const std::unique_ptr<Client> other_client = co_await connect_client();
+  FileAdmin other_admin(other_client->get_shard_caller(), {});
+  // The writer learns of the 8 mirrors with 4+4 units from its first commit.
+  CO_ASSERT_OK(co_await other_admin.convert_mirrors(
+      file.id, {.data_mirror_count = 8, .geometry = {4, 4}, .sync_mode = SyncMode::kImmediate}));
+  for (ChunkIndex index = 1; index <= kChunkCount; ++index) {
+    CO_ASSERT_OK(co_await handle.write(index * kChunkSize, Bytes::copy_from("r")));
+    CO_ASSERT_OK(co_await handle.write(0, Bytes::copy_from(fmt::format("{:08}", index))));
+  }
+  std::optional<Status> status;
+  TaskGroup tasks;
+  tasks.spawn(store_result(handle.sync(), status));
+  while (!status && handle.get_committed_attributes().size == 0) co_await sleep_for(100us);
+  CO_ASSERT_ASSIGN(const FileContents header, co_await other_client->get_file({}, file.name, {0, 8}));
+  EXPECT_GT(header.attributes.size, std::strtoull(header.data.to_string().c_str(), nullptr, 10) * kChunkSize);
+  co_await tasks.join();
+  EXPECT_OK(*status);
 }
 
 SIMULATION_TEST_F(ImmediateSync, NoChangeLowersTheFaultTolerance) {

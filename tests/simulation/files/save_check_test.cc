@@ -42,6 +42,32 @@ class SaveCheckTest : public FileCluster {
     co_return handle;
   }
 
+  // Returns an unnamed file that has passed its check. `snapshots` have `file`, but not the upload.
+  Task<OpenFile> create_checked_upload() {
+    co_await create_file(kTwoMirrors);
+    co_await write_range(file, 0, 10);
+    co_await wait_for_resync();
+    snapshots = take_storage_snapshots(*cluster);
+    OpenFile upload =
+        (co_await client->create_unnamed_file({}, {kRootInode, file.name}, {.policy = kOneMirror})).value();
+    EXPECT_OK(co_await upload.write(0, Bytes::copy_from("new")));
+    EXPECT_OK(co_await upload.sync());
+    co_await sleep_for(1min);
+    co_return upload;
+  }
+
+  // Unlike roll_back_storage(), it does not wait.
+  void roll_back_server(const std::string& name) {
+    cluster->get_host(name).crash();
+    cluster->get_host(name).get_disk().restore_snapshot(snapshots.at(name));
+    cluster->start_node(name);
+  }
+
+  Task<Result<InodeReply>> link_upload(const OpenFile& upload) {
+    return client->get_namespace().link({}, upload.get_inode_id(), kRootInode, file.name,
+                                        /*should_replace=*/true);
+  }
+
   TestFile file;
   StorageSnapshots snapshots;
   uint64_t read_count = 0;
@@ -72,15 +98,54 @@ SIMULATION_TEST_F(SaveCheckTest, WriterStoresTheBlobsOfRolledBackDisksAgain) {
   tasks.spawn(store_result(handle.sync(), status));
   co_await sleep_for(1s);
   // The commit is held in the network until the shard knows of the restarts.
-  for (const auto& [name, snapshot] : snapshots) {
-    cluster->get_host(name).crash();
-    cluster->get_host(name).get_disk().restore_snapshot(snapshot);
-    cluster->start_node(name);
-  }
+  for (const std::string& name : cluster->get_storage_names()) roll_back_server(name);
   co_await sleep_for(5s);
   get_simulator().get_network().heal();
   co_await tasks.join();
   EXPECT_OK(*status);
+  co_await expect_contents(file);
+}
+
+SIMULATION_TEST_F(SaveCheckTest, LinkRefusesALostUpload) {
+  const OpenFile upload = co_await create_checked_upload();
+  CO_ASSERT_OK(co_await roll_back_storage(*cluster, snapshots));
+  co_await wait_for_repair();
+  EXPECT_ERROR(co_await link_upload(upload), ErrorCode::kDataUnavailable);
+  co_await expect_contents(file);
+}
+
+SIMULATION_TEST_F(SaveCheckTest, LinkWaitsForThePassThatFindsItsUploadLost) {
+  const OpenFile upload = co_await create_checked_upload();
+  const std::string server_name = co_await get_server({.id = upload.get_inode_id()}, 1);
+  // The pass needs a new connection, and so more round trips than the link.
+  get_simulator().get_network().set_latency({20ms, 20ms});
+  roll_back_server(server_name);
+  while ((co_await get_counters()).unchecked_target_count == 0) co_await sleep_for(100us);
+  EXPECT_ERROR(co_await link_upload(upload), ErrorCode::kDataUnavailable);
+  co_await expect_contents(file);
+}
+
+SIMULATION_TEST_F(SaveCheckTest, ResyncResultIsRefusedIfItsDiskWasRolledBack) {
+  co_await create_file(kTwoMirrors, 2);
+  co_await set_paused(true);
+  co_await write_range(file, 0, 1000);
+  const std::string source_name = co_await get_server(file, 1);
+  co_await sleep_for(1min);
+  CO_ASSERT_EQ(co_await get_states(file), "in-sync stale");
+  const std::string destination_name = source_name == "storage-0" ? "storage-1" : "storage-0";
+  cluster->get_host(destination_name).pause();
+  co_await set_paused(false);
+  co_await sleep_for(300ms);
+  // The worker's reply is held in the network until the shard has reconciled the destination.
+  for (const std::string& name : cluster->get_meta_names())
+    get_simulator().get_network().block(source_name, name);
+  cluster->get_host(destination_name).resume();
+  co_await sleep_for(100ms);
+  roll_back_server(destination_name);
+  co_await sleep_for(1s);
+  get_simulator().get_network().heal();
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  cluster->wipe_node(source_name);
   co_await expect_contents(file);
 }
 

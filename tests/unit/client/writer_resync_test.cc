@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "client/stored_chunk.h"
 #include "protocol/writer_resync_messages.h"
+#include "support/disk_rollback.h"
 #include "unit/client/client_fixture.h"
 
 namespace ridge {
@@ -264,6 +265,21 @@ class FaultyWriter : public WriterResync {
   std::optional<GrantPool> grants;
   PutBlobRequest last_put;
 };
+
+SIMULATION_TEST_F(FaultyWriter, CannotAttachACopyThatARolledBackDiskLacks) {
+  CO_ASSERT_OK(co_await start());
+  StorageSnapshots snapshots = take_storage_snapshots(cluster);
+  CO_ASSERT_ASSIGN(const ChunkWrite write, co_await store_with_redundancy(data, kTwoMirrors));
+  const std::string server_name(
+      get_server_name(*client->get_connection().get_map(), write.extra_layers.at(0).units.at(0).target_id));
+  std::erase_if(snapshots, [&](const auto& entry) { return entry.first != server_name; });
+  CO_ASSERT_OK(co_await roll_back_storage(cluster, std::move(snapshots)));
+  CO_ASSERT_ASSIGN(const InodeId inode_id, co_await commit_first_copy(write));
+  co_await commit_redundancy(inode_id, write);
+  CO_ASSERT_OK(co_await wait_until_protected());
+  EXPECT_EQ(co_await count_server_tasks(), 1U);
+  co_await check_mirrors(inode_id);
+}
 
 SIMULATION_TEST_F(FaultyWriter, CannotAttachOtherContentsOrTheBlobsOfAnotherFile) {
   CO_ASSERT_OK(co_await start());
