@@ -7,6 +7,7 @@
 #include "api/boundary.h"
 #include "api/open_file_source.h"
 #include "api/symlink_referents.h"
+#include "client/namespace/directory_times.h"
 #include "client/namespace/path_resolution.h"
 #include "client/namespace/tree_walk.h"
 #include "runtime/real/read_at_offset.h"
@@ -235,6 +236,8 @@ Task<Status> PathRequest::get_attributes(ClientThread& thread) {
   const SymlinkMode mode = has_flag(RIDGE_NO_FOLLOW) ? SymlinkMode::kNoFollow : SymlinkMode::kFollow;
   RIDGE_CO_ASSIGN(InodeReply reply,
                   co_await resolve_path(client.get_namespace(), thread.get_credentials(), path_, mode));
+  RIDGE_CO_TRY(
+      co_await merge_partition_times(client.get_shard_caller(), thread.get_credentials(), reply.attributes));
   co_await client.wait_for_concurrent_commit(reply.attributes);
   client.apply_buffered_writes(reply.attributes);
   attributes = export_attributes(reply.attributes);
@@ -277,8 +280,9 @@ Task<Status> PathRequest::make_directory(ClientThread& thread) {
   const Credentials& credentials = thread.get_credentials();
   const uint32_t mode = thread.apply_umask(request_.mode == 0 ? 0777 : request_.mode);
   if (has_flag(RIDGE_CREATE_PARENTS)) {
-    RIDGE_CO_ASSIGN(const Attributes created,
+    RIDGE_CO_ASSIGN(Attributes created,
                     co_await make_directories(client.get_namespace(), credentials, path_, mode));
+    RIDGE_CO_TRY(co_await merge_partition_times(client.get_shard_caller(), credentials, created));
     attributes = export_attributes(created);
     co_return {};
   }

@@ -7,6 +7,7 @@
 
 #include "api/mount_table.h"
 #include "cli/progress.h"
+#include "client/namespace/directory_times.h"
 #include "client/namespace/tree_walk.h"
 #include "config/client_config.h"
 #include "config/quantities.h"
@@ -244,8 +245,14 @@ Task<Result<StoreEntry>> FileBatch::find_entry(Operand operand, SymlinkMode syml
   co_return co_await resolver_->resolve_entry(operand.store_path, symlink_mode);
 }
 
-Task<std::optional<StoreEntry>> FileBatch::resolve_operand(const Operand& operand, SymlinkMode symlink_mode) {
+Task<std::optional<StoreEntry>> FileBatch::resolve_operand(const Operand& operand, SymlinkMode symlink_mode,
+                                                           bool needs_times) {
   Result<StoreEntry> entry = co_await find_entry(operand, symlink_mode);
+  if (entry && needs_times) {
+    const Status status = co_await merge_partition_times(session_->get_client().get_shard_caller(),
+                                                         session_->get_credentials(), entry->attributes);
+    if (!status) entry = status.error();
+  }
   if (!entry) {
     co_await report_failure(get_file_name(operand), entry.error());
     co_return std::nullopt;
@@ -281,7 +288,8 @@ Task<Status> FileBatch::visit_entries(Selection selection, EntryVisitor visitor)
 Task<> FileBatch::visit_operand(Operand operand, const Selection& selection, const EntryVisitor& visitor) {
   const SymlinkMode mode =
       selection.types == Selection::Types::kAll ? SymlinkMode::kNoFollow : SymlinkMode::kFollow;
-  if (const auto entry = co_await resolve_operand(operand, mode))
+  if (const auto entry = co_await resolve_operand(
+          operand, mode, selection.needs_attributes && is_selected(selection, FileType::kDirectory)))
     co_await visit_tree(*entry, selection, visitor);
 }
 

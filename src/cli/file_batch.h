@@ -97,7 +97,8 @@ class FileBatch {
   // A symbolic link outside the mounts is followed in either mode. `text` of the result is empty.
   Task<Result<StoreEntry>> find_entry(Operand operand, SymlinkMode symlink_mode);
   // The same with `text`. It reports an error itself.
-  Task<std::optional<StoreEntry>> resolve_operand(const Operand& operand, SymlinkMode symlink_mode);
+  Task<std::optional<StoreEntry>> resolve_operand(const Operand& operand, SymlinkMode symlink_mode,
+                                                  bool needs_times = false);
 
   // Also stops the command if the error came from a cluster that is no longer reachable.
   Task<> report_failure(FileName name, Error error, Json fields = Json::object());

@@ -110,7 +110,8 @@ class Lister {
       : batch_(batch), arguments_(arguments), needs_attributes_(arguments.is_long || batch.is_json()) {}
 
   Task<> list_operand(Operand operand) {
-    const auto entry = co_await batch_.resolve_operand(operand, SymlinkMode::kNoFollow);
+    const auto entry = co_await batch_.resolve_operand(
+        operand, SymlinkMode::kNoFollow, needs_attributes_ && arguments_.should_list_directory_itself);
     if (!entry) co_return;
     if (entry->attributes.type != FileType::kDirectory || arguments_.should_list_directory_itself) {
       co_await batch_.run_job(get_file_name(*entry), list_entry(*entry));

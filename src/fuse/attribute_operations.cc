@@ -3,6 +3,7 @@
 #include <sys/xattr.h>
 
 #include "admin/usage.h"
+#include "client/namespace/directory_times.h"
 #include "fuse/linux_capabilities.h"
 #include "fuse/operations.h"
 #include "fuse/queries.h"
@@ -27,6 +28,21 @@ Task<bool> is_descriptor_stat(pid_t thread_id) {
   co_return (call.arguments[call.number == SYS_statx ? 2 : 3] & AT_EMPTY_PATH) != 0;
 }
 
+// The kernel also sends a getattr for the permission check of each directory in a path. None of these calls
+// returns times, and no stat call of a 32-bit program has one of their numbers.
+constexpr auto kCallsWithoutTimes = std::to_array<int64_t>({
+#ifdef SYS_open
+    SYS_open,      SYS_creat,     SYS_access,    SYS_mkdir,      SYS_unlink,     SYS_rename,   SYS_link,
+    SYS_symlink,   SYS_readlink,  SYS_chmod,     SYS_chown,
+#endif
+    SYS_openat,    SYS_openat2,   SYS_faccessat, SYS_faccessat2, SYS_mkdirat,    SYS_mknodat,  SYS_unlinkat,
+    SYS_renameat,  SYS_renameat2, SYS_linkat,    SYS_symlinkat,  SYS_readlinkat, SYS_fchmodat, SYS_fchownat,
+    SYS_utimensat, SYS_truncate,  SYS_getxattr,  SYS_lgetxattr,  SYS_chdir,      SYS_execve});
+
+Task<bool> may_return_times(pid_t thread_id) {
+  co_return std::ranges::count(kCallsWithoutTimes, (co_await read_system_call(thread_id)).number) == 0;
+}
+
 Task<Result<Attributes>> fetch_saved_attributes(Request& request, InodeId inode_id) {
   const SpecialInodeTable& special_inodes = request.get_context().special_inodes;
   const bool follows_lookup = special_inodes.has_recent_lookup(inode_id);
@@ -39,6 +55,10 @@ Task<Result<Attributes>> fetch_saved_attributes(Request& request, InodeId inode_
     }
   }
   RIDGE_CO_ASSIGN(InodeReply reply, std::move(result));
+  if (reply.attributes.partition_count > 0 && co_await may_return_times(request.get_thread_id())) {
+    RIDGE_CO_TRY(co_await merge_partition_times(request.get_client().get_shard_caller(),
+                                                request.get_credentials(), reply.attributes));
+  }
   co_await request.get_client().wait_for_concurrent_commit(reply.attributes);
   co_return reply.attributes;
 }

@@ -17,6 +17,9 @@ struct DirectoryState {
   uint64_t entry_count = 0;
   uint64_t subdirectory_count = 0;
   uint32_t partition_count = 0;  // Zero if the directory is not partitioned.
+  // See PartitionTimes. Both stay zero until the directory is partitioned.
+  uint64_t time_assignment_count = 0;
+  bool has_entry_time = false;
 };
 
 // The stored record of a file, directory, symbolic link or special file.

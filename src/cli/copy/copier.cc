@@ -5,6 +5,7 @@
 #include "api/mount_table.h"
 #include "api/symlink_referents.h"
 #include "cli/copy/endpoint.h"
+#include "client/namespace/directory_times.h"
 
 namespace ridge {
 namespace {
@@ -140,7 +141,12 @@ class Copier {
         source.path, arguments_.is_recursive ? SymlinkMode::kNoFollow : SymlinkMode::kFollow);
     if (!node) co_return co_await report_result(item, node.error());
     item.source = std::move(*node);
-    const Status check = co_await check_operand(operand, item, is_first_with_target);
+    Status check = co_await check_operand(operand, item, is_first_with_target);
+    if (check && arguments_.should_preserve && source.endpoint == store_.get()) {
+      Session& session = batch_.get_session();
+      check = co_await merge_partition_times(session.get_client().get_shard_caller(),
+                                             session.get_credentials(), item.source.attributes);
+    }
     if (!check) co_return co_await report_result(item, check);
     if (item.source.attributes.type == FileType::kDirectory) {
       co_await copy_directory(std::move(item), co_await directory_permits_.acquire());

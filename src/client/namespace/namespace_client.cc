@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "client/namespace/directory_times.h"
+
 namespace ridge {
 namespace {
 
@@ -259,6 +261,12 @@ Task<Status> NamespaceClient::fill_attributes(const Credentials& credentials, In
     entry.attributes = reply->attributes;
     entry.inode_id = reply->attributes.inode_id;
     entry.type = reply->attributes.type;
+  }
+  for (DirectoryEntry& entry : page.entries) {
+    if (!entry.attributes) continue;
+    const Status status = co_await merge_partition_times(caller_, credentials, *entry.attributes);
+    if (!status && !status.has_error_code(ErrorCode::kNotFound)) co_return status;
+    if (!status) entry.attributes.reset();
   }
   std::erase_if(page.entries, [](const DirectoryEntry& entry) { return !entry.attributes; });
   co_return {};

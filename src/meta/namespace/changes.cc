@@ -177,7 +177,11 @@ void apply_change(Namespace& services, RequestContext& context, const DirectoryU
   directory.mode = update.mode;
   directory.user_id = update.user_id;
   directory.group_id = update.group_id;
-  directory.directory->policy = update.policy;
+  DirectoryState& state = *directory.directory;
+  state.policy = update.policy;
+  if (std::exchange(state.time_assignment_count, update.time_assignment_count) !=
+      update.time_assignment_count)
+    state.has_entry_time = false;
   services.shard.get_inodes().store(context.transaction, directory);
 }
 
@@ -242,7 +246,12 @@ void recall_leases(Shard& shard, const ShardChanges& changes) {
 }
 
 DirectoryUpdate get_shared_attributes(const Inode& directory) {
-  return {directory.id, directory.mode, directory.user_id, directory.group_id, directory.directory->policy};
+  return {directory.id,
+          directory.mode,
+          directory.user_id,
+          directory.group_id,
+          directory.directory->policy,
+          directory.directory->time_assignment_count};
 }
 
 }  // namespace ridge

@@ -66,6 +66,7 @@ void write_name(Namespace& services, RequestContext& context, NameSlot slot, Ent
   DirectoryState& state = *slot.directory->directory;
   state.entry_count += uint64_t{new_entry.exists()} - uint64_t{slot.entry.exists()};
   state.subdirectory_count += uint64_t{new_entry.is_directory()} - uint64_t{slot.entry.is_directory()};
+  state.has_entry_time = state.partition_count > 0;
   slot.directory->modification_time = context.now;
   slot.directory->change_time = context.now;
   services.shard.get_inodes().mark_directory_changed(slot.directory->id);

@@ -125,6 +125,22 @@ Task<Result<InodeReply>> handle_get_inode(Namespace& services, const Identity& i
       });
 }
 
+Task<Result<PartitionTimes>> handle_get_partition_times(Namespace& services, const Identity& identity,
+                                                        GetPartitionTimesRequest request) {
+  const uint64_t last_lock_sequence = services.shard.get_intent_locks().get_last_lock_sequence();
+  const auto get_times = [&](RequestContext& context) -> Result<PartitionTimes> {
+    RIDGE_ASSIGN(const Inode inode,
+                 load_unlocked_inode(services.shard, context.transaction, request.inode_id));
+    if (!inode.directory)
+      return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory", inode.id);
+    RIDGE_TRY(check_directory_attributes(services.shard, inode, last_lock_sequence));
+    return PartitionTimes{inode.modification_time, inode.change_time, inode.directory->time_assignment_count,
+                          inode.directory->has_entry_time};
+  };
+  co_return co_await services.shard.run_read<PartitionTimes>(identity, request.header, request.inode_id,
+                                                             get_times);
+}
+
 Task<Result<LeaseNameSetReply>> handle_lease_name_set(Namespace& services, const Identity& identity,
                                                       LeaseNameSetRequest request) {
   const InodeId directory_id = request.directory_id;

@@ -61,6 +61,7 @@ Namespace::Namespace(Shard& owning_shard, FileStore& file_store)
 void Namespace::add_handlers(RpcService& service) {
   add_operation(service, *this, handle_lookup);
   add_operation(service, *this, handle_get_inode);
+  add_operation(service, *this, handle_get_partition_times);
   add_operation(service, *this, handle_get_links);
   add_operation(service, *this, handle_lease_name_set);
   add_operation(service, *this, handle_set_attributes);
@@ -86,7 +87,6 @@ void Namespace::add_handlers(RpcService& service) {
   service.add_handler(&coordinator, &Coordinator::handle_get_outcome);
   service.add_handler(&participant, &Participant::handle_prepare);
   service.add_handler(&participant, &Participant::handle_finish);
-  service.add_handler(&partitioner, &Partitioner::handle_touch);
   service.add_handler(&entry_repairer, &EntryRepairer::handle_start_repair);
   service.add_handler(&entry_repairer, &EntryRepairer::handle_get_state);
   service.add_handler(&entry_repairer, &EntryRepairer::handle_repair_partitions);

@@ -3,6 +3,7 @@
 // The handlers of protocol/namespace_messages.h, and what several of them share.
 
 #include "meta/namespace/namespace.h"
+#include "protocol/directory_time_messages.h"
 
 namespace ridge {
 
@@ -10,6 +11,8 @@ Task<Result<InodeReply>> handle_lookup(Namespace& services, const Identity& iden
                                        ReplyBarrier& barrier);
 Task<Result<InodeReply>> handle_get_inode(Namespace& services, const Identity& identity,
                                           GetInodeRequest request);
+Task<Result<PartitionTimes>> handle_get_partition_times(Namespace& services, const Identity& identity,
+                                                        GetPartitionTimesRequest request);
 Task<Result<GetLinksReply>> handle_get_links(Namespace& services, const Identity& identity,
                                              GetLinksRequest request);
 Task<Result<LeaseNameSetReply>> handle_lease_name_set(Namespace& services, const Identity& identity,

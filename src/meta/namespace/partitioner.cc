@@ -21,24 +21,15 @@ constexpr size_t kMaxConcurrentAttemptCount = 4;
 // Bounds each step during which the directory is locked.
 constexpr Duration kStepTimeout = 5s;
 constexpr Duration kRetryDelay = 10s;
-constexpr Duration kTouchInterval = 100ms;
-constexpr size_t kMaxConcurrentTouchCount = 1024;
 
 }  // namespace
 
 Partitioner::Partitioner(Shard& shard, Coordinator& coordinator, const NameReservations& name_reservations)
-    : shard_(shard), coordinator_(coordinator), name_reservations_(name_reservations) {
-  tasks_.spawn(send_modification_times());
-}
+    : shard_(shard), coordinator_(coordinator), name_reservations_(name_reservations) {}
 
 void Partitioner::record_change(const Inode& directory, SessionId session_id) {
   const DirectoryState& state = *directory.directory;
-  if (state.partition_count > 0) {
-    if (get_shard_id(directory.id) == shard_.get_id()) return;
-    unsent_times_[directory.id] = directory.modification_time;
-    time_added_.notify_all();
-    return;
-  }
+  if (state.partition_count > 0) return;
   const ShardOptions& options = shard_.get_options();
   if (state.entry_count < std::min(options.shared_partition_entry_count, options.partition_entry_count) ||
       state.entry_count > kMaxMovedEntryCount || shard_.get_map().get_shard_count() == 1) {
@@ -141,7 +132,9 @@ Task<Status> Partitioner::partition_locked_directory(InodeId directory_id, bool 
 std::vector<std::string> Partitioner::plan_partitions(Plan& plan, Inode& directory) {
   const uint32_t partition_count = get_partition_count(shard_.get_map().get_shard_count());
   Inode copy = directory;
-  copy.directory = DirectoryState{.policy = directory.directory->policy, .partition_count = partition_count};
+  copy.directory = DirectoryState{.policy = directory.directory->policy,
+                                  .partition_count = partition_count,
+                                  .time_assignment_count = directory.directory->time_assignment_count};
   copy.links.clear();
   copy.xattr_list_size = 0;
   copy.xattr_total_size = 0;
@@ -169,37 +162,6 @@ std::vector<std::string> Partitioner::plan_partitions(Plan& plan, Inode& directo
         .directory_creations.push_back(std::move(partitions[index]));
   }
   return moved_keys;
-}
-
-Task<> Partitioner::send_modification_times() {
-  TaskGroup calls;
-  while (true) {
-    while (unsent_times_.empty()) co_await time_added_.wait();
-    co_await sleep_for(kTouchInterval);
-    for (const auto& [directory_id, time] : std::exchange(unsent_times_, {})) {
-      co_await calls.join(kMaxConcurrentTouchCount);
-      calls.spawn(send_modification_time({directory_id, time}));
-    }
-  }
-}
-
-// The time is lost if the directory's shard stays unavailable.
-Task<> Partitioner::send_modification_time(TouchDirectoryRequest request) {
-  std::ignore = co_await shard_.get_connection().call_shard(get_shard_id(request.directory_id), request);
-}
-
-Task<Result<EmptyReply>> Partitioner::handle_touch(const Identity& identity, TouchDirectoryRequest request) {
-  const auto touch_directory = [&](RequestContext& context) -> Result<EmptyReply> {
-    RIDGE_ASSIGN(Inode * directory, load_partition(shard_, context.transaction, request.directory_id));
-    // A later utimensat(2) has a later change time, and stays in effect.
-    if (request.modification_time <= directory->change_time) return EmptyReply{};
-    directory->modification_time = request.modification_time;
-    directory->change_time = request.modification_time;
-    shard_.get_inodes().mark_directory_changed(directory->id);
-    shard_.get_leadership().mark_transaction_as_write();
-    return EmptyReply{};
-  };
-  co_return co_await shard_.run_read<EmptyReply>(identity, {}, InodeId{}, touch_directory);
 }
 
 }  // namespace ridge

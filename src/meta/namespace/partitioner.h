@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "meta/namespace/coordinator.h"
@@ -9,8 +8,7 @@
 
 namespace ridge {
 
-// Partitions this shard's directories over all shards once they are large, and passes the modification times
-// of the partitions that it holds to their directories' own shards.
+// Partitions this shard's directories over all shards once they are large.
 //
 // Partitioning is one cross-shard transaction that moves the entries, while the directory is locked. The
 // inodes stay where they are.
@@ -24,8 +22,6 @@ class Partitioner {
   // the shard's entry scan is pending, it returns kBusy unless `are_entries_repaired`, because the shards
   // that get the entries may have finished their scans.
   Task<Status> create_partitions(InodeId directory_id, bool are_entries_repaired);
-
-  Task<Result<EmptyReply>> handle_touch(const Identity& identity, TouchDirectoryRequest request);
 
  private:
   struct Candidate {
@@ -41,16 +37,12 @@ class Partitioner {
   Task<Status> partition_locked_directory(InodeId directory_id, bool are_entries_repaired);
   // Returns the keys of the entries that leave this shard.
   std::vector<std::string> plan_partitions(Plan& plan, Inode& directory);
-  Task<> send_modification_times();
-  Task<> send_modification_time(TouchDirectoryRequest request);
 
   Shard& shard_;
   Coordinator& coordinator_;
   const NameReservations& name_reservations_;
   absl::flat_hash_map<InodeId, Candidate> candidates_;
   size_t attempt_count_ = 0;  // In progress.
-  absl::btree_map<InodeId, WallTime> unsent_times_;
-  Condition time_added_;
   TaskGroup tasks_;
 };
 

@@ -69,6 +69,7 @@ struct DirectoryUpdate {
   uint32_t user_id = 0;
   uint32_t group_id = 0;
   Policy policy;
+  uint64_t time_assignment_count = 0;
 
   bool operator==(const DirectoryUpdate&) const = default;
 };
@@ -161,16 +162,6 @@ struct AllocateInodeRunRequest {
   static constexpr MethodId kMethod = 454;
   static constexpr Role kMinimumRole = Role::kServer;
   using Reply = AllocateInodeRunReply;
-};
-
-// Tells a partitioned directory's own shard that an entry of another partition changed. Safe to retry.
-struct TouchDirectoryRequest {
-  static constexpr MethodId kMethod = 455;
-  static constexpr Role kMinimumRole = Role::kServer;
-  using Reply = EmptyReply;
-
-  InodeId directory_id{};
-  WallTime modification_time;
 };
 
 // Tells a shard that the sender was overridden: see EntryRepairer. Safe to retry.

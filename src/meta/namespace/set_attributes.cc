@@ -41,6 +41,10 @@ Result<Inode> load_changed_inode(Namespace& services, RequestContext& context,
   RIDGE_TRY(check_open(services, context, inode, request.open));
   RIDGE_TRY(apply_attribute_change(context.caller, request.change, context.now, inode));
   RIDGE_TRY(check_exclusive_lease(services.shard, inode.id));
+  if (request.change.modification_time && inode.directory && inode.directory->partition_count > 0) {
+    ++inode.directory->time_assignment_count;
+    inode.directory->has_entry_time = false;
+  }
   return inode;
 }
 
@@ -66,21 +70,37 @@ Result<InodeReply> store_changed_inode(Namespace& services, RequestContext& cont
 
 bool affects_other_partitions(const AttributeChange& change, const Inode& inode) {
   return inode.directory && inode.directory->partition_count > 0 &&
-         (changes_permissions(change) || change.policy);
+         (changes_permissions(change) || change.policy || change.modification_time);
+}
+
+// A change of an entry that is decided but not applied yet would replace an assigned modification time.
+Task<Status> wait_for_prepared_entries(Namespace& services, const Plan& plan, InodeId directory_id) {
+  std::vector<Task<Result<PartitionTimes>>> calls;
+  for (const auto& [shard_id, changes] : plan.changes)
+    calls.push_back(services.shard.get_connection().call_shard(
+        shard_id, GetPartitionTimesRequest{.inode_id = directory_id}));
+  for (const Result<PartitionTimes>& reply : co_await when_all(std::move(calls))) {
+    if (!reply) co_return Error{ErrorCode::kConflict, reply.error().message};
+  }
+  co_return {};
 }
 
 Task<Status> plan_directory_update(Namespace& services, Plan& plan, SetAttributesRequest& request,
                                    DirectoryUpdate& update) {
-  const BackgroundTransaction transaction(services.shard.get_leadership());
-  RequestContext context{*transaction, plan.caller, request.header.session_id, WallTime{}};
-  const Result<Inode> directory = load_changed_inode(services, context, request);
+  const auto load_directory = [&] {
+    const BackgroundTransaction transaction(services.shard.get_leadership());
+    RequestContext context{*transaction, plan.caller, request.header.session_id, WallTime{}};
+    return load_changed_inode(services, context, request);
+  };
+  const Result<Inode> directory = load_directory();
   if (!directory) co_return refuse_to_wait(services.shard, directory.error());
   update = get_shared_attributes(*directory);
   for (uint32_t index = 1; index < directory->directory->partition_count; ++index) {
     plan.changes[get_partition_shard(directory->id, index, services.shard_count)].directory_updates.push_back(
         update);
   }
-  co_return {};
+  if (!request.change.modification_time) co_return {};
+  co_return co_await wait_for_prepared_entries(services, plan, directory->id);
 }
 
 Task<Result<InodeReply>> update_partitioned_directory(Namespace& services, const Identity& identity,

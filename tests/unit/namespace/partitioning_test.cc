@@ -1,5 +1,6 @@
 #include <set>
 
+#include "client/namespace/directory_times.h"
 #include "protocol/quota_messages.h"
 #include "unit/namespace/fixture.h"
 
@@ -20,6 +21,24 @@ struct Partitioning : NamespaceFixture {
     co_await sleep_for(get_random_duration(0ms, 30ms));
     const Link old_link{directory_id, std::exchange(name, name + 'a')};
     co_return co_await names->rename(kRoot, old_link, {directory_id, name});
+  }
+
+  Task<Attributes> read_merged_attributes(InodeId directory_id) {
+    Attributes attributes = co_await read_attributes(directory_id);
+    EXPECT_OK(co_await merge_partition_times(client->caller, kRoot, attributes));
+    co_return attributes;
+  }
+
+  Task<InodeId> create_partitioned_directory() {
+    EXPECT_OK(co_await start({.partition_entry_count = 10}));
+    const InodeId directory_id = co_await create_directory(kRootInode, "directory", 0777);
+    co_await add_files(*names, directory_id, "file", 40);
+    EXPECT_EQ((co_await read_attributes(directory_id)).partition_count, kTestShardCount);
+    co_return directory_id;
+  }
+
+  Task<> set_modification_time(InodeId directory_id, WallTime time) {
+    EXPECT_OK(co_await names->set_attributes(kRoot, directory_id, {.modification_time = TimeChange{time}}));
   }
 
   std::map<std::string, InodeId> expected_entries;
@@ -127,6 +146,47 @@ SIMULATION_TEST_F(Partitioning, ListingIsStableWhileTheDirectoryChangesAndIsPart
   for (int index = 0; index < 60; ++index) EXPECT_EQ(listed_names.count(fmt::format("stable-{}", index)), 1);
 }
 
+SIMULATION_TEST_F(Partitioning, ListingHasTheTimeOfTheLastCreateAlsoAfterAChmod) {
+  const InodeId directory_id = co_await create_partitioned_directory();
+  for (int index = 0; index < 20; ++index) {
+    const Attributes file =
+        co_await read_attributes(co_await create_file(directory_id, std::to_string(index)));
+    const WallTime chmod_time = get_runtime().get_wall_time();
+    if (index % 2 == 1) CO_ASSERT_OK(co_await names->set_attributes(kRoot, directory_id, {.mode = 0755}));
+    CO_ASSERT_ASSIGN(const DirectoryPage page, co_await names->read_directory(kRoot, kRootInode, 0, true));
+    const Attributes& directory = *page.entries.at(0).attributes;
+    EXPECT_EQ(directory.modification_time, file.modification_time);
+    EXPECT_GE(directory.change_time, index % 2 == 1 ? chmod_time : file.change_time);
+  }
+}
+
+SIMULATION_TEST_F(Partitioning, AssignedTimeLastsUntilTheNextChangeOfAnEntry) {
+  const InodeId directory_id = co_await create_partitioned_directory();
+  // The order of an assignment and a change must not depend on the clocks.
+  Duration offset = -1h;
+  for (const std::string& name : cluster->get_meta_names())
+    cluster->get_host(name).get_clock().jump_wall_time(offset += 30min);
+  for (int index = 0; index < 20; ++index) {
+    const WallTime assigned_time = get_runtime().get_wall_time() + (index % 2 == 0 ? 24h : -24h);
+    co_await set_modification_time(directory_id, assigned_time);
+    if (index == 10) co_await fail_over(get_shard_id(directory_id));
+    EXPECT_EQ((co_await read_merged_attributes(directory_id)).modification_time, assigned_time);
+    const Attributes file =
+        co_await read_attributes(co_await create_file(directory_id, std::to_string(index)));
+    EXPECT_EQ((co_await read_merged_attributes(directory_id)).modification_time, file.modification_time);
+  }
+  co_await expect_consistent_namespace();
+}
+
+SIMULATION_TEST_F(Partitioning, RenameDoesNotReplaceALaterAssignedTime) {
+  const InodeId directory_id = co_await create_partitioned_directory();
+  for (const auto& [name, inode_id] : expected_entries) {
+    CO_ASSERT_OK(co_await names->rename(kRoot, {directory_id, name}, {directory_id, name + "-new"}));
+    co_await set_modification_time(directory_id, WallTime(1h));
+    EXPECT_EQ((co_await read_merged_attributes(directory_id)).modification_time, WallTime(1h));
+  }
+}
+
 SIMULATION_TEST_F(Partitioning, AttributesTimesAndRemovalCoverAllPartitions) {
   CO_ASSERT_OK(co_await start({.partition_entry_count = 10}));
   const InodeId directory_id = co_await create_directory(kRootInode, "directory", 0777);
@@ -145,8 +205,7 @@ SIMULATION_TEST_F(Partitioning, AttributesTimesAndRemovalCoverAllPartitions) {
     EXPECT_ERROR(co_await names->remove_directory(kRoot, kRootInode, "directory"), ErrorCode::kNotEmpty);
     const WallTime start_time = get_runtime().get_wall_time();
     CO_ASSERT_OK(co_await names->unlink(kRoot, directory_id, name));
-    co_await sleep_for(200ms);
-    EXPECT_GE((co_await read_attributes(directory_id)).modification_time, start_time);
+    EXPECT_GE((co_await read_merged_attributes(directory_id)).modification_time, start_time);
   }
   CO_ASSERT_OK(co_await names->remove_directory(kRoot, kRootInode, "directory"));
   for (const auto& [name, inode_id] : expected_entries) {

@@ -1,6 +1,7 @@
 #include "base/checksum.h"
 #include "cluster/map_changes.h"
 #include "meta/namespace/peer_messages.h"
+#include "protocol/directory_time_messages.h"
 #include "protocol/failed_save_messages.h"
 #include "protocol/key_messages.h"
 #include "protocol/move_log_messages.h"
@@ -260,6 +261,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                GetMinimumIssueTimeRequest::kMethod,
                                                LookupRequest::kMethod,
                                                GetInodeRequest::kMethod,
+                                               GetPartitionTimesRequest::kMethod,
                                                SetAttributesRequest::kMethod,
                                                CreateRequest::kMethod,
                                                RemoveRequest::kMethod,

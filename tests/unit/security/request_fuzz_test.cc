@@ -8,6 +8,7 @@
 #include "cluster/map_changes.h"
 #include "protocol/audit_messages.h"
 #include "protocol/collection_messages.h"
+#include "protocol/directory_time_messages.h"
 #include "protocol/failed_save_messages.h"
 #include "protocol/file_messages.h"
 #include "protocol/mirror_messages.h"
@@ -62,6 +63,7 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<GetInodeRequest>,
                                 &RequestFuzzer::send_to_shard<GetLayoutRequest>,
                                 &RequestFuzzer::send_to_shard<GetLinksRequest>,
+                                &RequestFuzzer::send_to_shard<GetPartitionTimesRequest>,
                                 &RequestFuzzer::send_to_shard<GetShardStatusRequest>,
                                 &RequestFuzzer::send_to_shard<GetXattrRequest>,
                                 &RequestFuzzer::send_to_shard<LeaseNameSetRequest>,
