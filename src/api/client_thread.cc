@@ -15,7 +15,8 @@
 namespace ridge {
 namespace {
 
-constexpr Duration kExitTimeout = 10s;
+// Each save has its own timeouts. This one is for a loop thread that the application blocks.
+constexpr Duration kExitTimeout = 10min;
 
 std::atomic<bool> have_threads_stopped = false;
 std::mutex threads_mutex;  // Held with block_fork().
@@ -45,9 +46,9 @@ void stop_all_threads() {
   OPENSSL_atexit(stop_all_threads);
 }
 
-void flag_unreported_failures_at_exit() {
-  // An exit without a failed save takes no lock, because programs call exit() in signal handlers.
-  if (!FileWriter::has_any_failed()) return;
+void save_writes_at_exit() {
+  // An exit without unsaved writes takes no lock, because programs call exit() in signal handlers.
+  if (!WriteBudget::has_any_buffer() && !FileWriter::has_any_failed()) return;
   const std::scoped_lock lock(threads_mutex);
   std::vector<std::future<void>> results;
   for (ClientThread* thread : running_threads) {
@@ -56,15 +57,13 @@ void flag_unreported_failures_at_exit() {
   const auto deadline = std::chrono::steady_clock::now() + kExitTimeout;
   for (const std::future<void>& result : results) {
     if (result.wait_until(deadline) == std::future_status::timeout)
-      spdlog::error("timeout at exit: a file with a failed save may not be flagged");
+      spdlog::error("timeout at exit: buffered writes may be lost, and their files not flagged");
   }
 }
 
 // A handler that is registered at load runs after the application's, whose calls may still report a failure.
 // Unlike a destructor function, it runs before that of an OpenSSL which was initialized earlier.
-[[gnu::constructor]] void register_exit_handler() {
-  std::ignore = std::atexit(flag_unreported_failures_at_exit);
-}
+[[gnu::constructor]] void register_exit_handler() { std::ignore = std::atexit(save_writes_at_exit); }
 
 }  // namespace
 
@@ -126,7 +125,7 @@ std::future<void> ClientThread::start_exit_task() {
 }
 
 Task<> ClientThread::run_exit_task(std::promise<void> promise) {
-  if (client_ && !is_closing_) co_await client_->flag_unreported_failures();
+  if (client_ && !is_closing_) co_await client_->save_open_files();
   promise.set_value();
 }
 

@@ -31,7 +31,7 @@ class ClientThread {
   // Calls `function` on the loop thread, in the order of posting.
   void post(absl::AnyInvocable<void()> function) { runtime_.post(std::move(function)); }
 
-  // Starts Client::flag_unreported_failures(). The result becomes ready when that has finished.
+  // Starts Client::save_open_files(). The result becomes ready when that has finished.
   std::future<void> start_exit_task();
 
   // True in a child of fork(), where the loop thread does not exist and the object must be left untouched.

@@ -1,5 +1,6 @@
 #include "client/client.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include "base/simulation_hooks.h"
@@ -140,13 +141,20 @@ Task<Status> Client::close() {
   co_return {};
 }
 
-Task<> Client::flag_unreported_failures() {
+Task<> Client::save_open_files() {
   std::vector<std::shared_ptr<FileWriter>> writers;
-  for (const auto& [inode_id, writer] : implementation_->context.file_writers) {
-    writer->flag_unreported_failures();
+  for (const auto& [inode_id, writer] : implementation_->context.file_writers)
     writers.push_back(writer->shared_from_this());
+  for (const auto& writer : writers) writer->seal_buffers();
+  for (const auto& writer : writers) {
+    co_await writer->flush();
+    writer->flag_unreported_failures();
   }
-  for (const auto& writer : writers) co_await writer->flush();
+  for (const auto& writer : writers) {
+    co_await writer->flush();
+    if (const Status status = co_await writer->wait_for_invalidation(); !status)
+      spdlog::error("{}", status.error().message);
+  }
 }
 
 Role Client::get_role() const { return implementation_->context.options.connection.key.identity.role; }

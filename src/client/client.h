@@ -26,9 +26,9 @@ class Client {
   // Commits all buffered writes, then releases the grants and the session. Returns the first failure to
   // commit that no handle has reported. No call may be running.
   Task<Status> close();
-  // For a process that exits with open files: flags each file with a failed save that no call has reported.
-  // Other calls may be running, except close().
-  Task<> flag_unreported_failures();
+  // For a process that exits with open files: commits their buffered writes, and flags each file with a
+  // failed save that no call has reported. Other calls may be running, except close().
+  Task<> save_open_files();
 
   Role get_role() const;  // Of the key.
   NamespaceClient& get_namespace();

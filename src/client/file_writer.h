@@ -102,6 +102,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<> flush();
   // The same, and waits until the other mounts' caches show the changes. It keeps `self`, this writer.
   Task<> publish_changes(std::shared_ptr<FileWriter> self);
+  // Returns once no other client's cache hides a committed change.
+  Task<Status> wait_for_invalidation();
   // With `is_reported`, a failed save in the result counts as reported.
   Task<Status> sync(const Caller& caller, bool is_reported, SyncCall call);
 
@@ -172,7 +174,6 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
     return {.credentials = std::move(credentials), .defers_invalidation_wait = true};
   }
   // Waits until no other mount caches contents from before the finished commits.
-  Task<Status> wait_for_invalidation();
 
   // The confirmation of committed bytes, in file_writer_sync.cc.
   // The commit of `change` has produced `generation`.

@@ -35,6 +35,9 @@ class WriteBudget {
 
   explicit WriteBudget(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
+  // True if a budget of this process has a buffer with bytes. Thread-safe, and takes no lock.
+  static bool has_any_buffer();
+
   // Returns, in order of arrival, once at most the capacity is used. The caller then records one write
   // before it suspends, which may exceed the capacity by its own size.
   Task<> wait_for_space();

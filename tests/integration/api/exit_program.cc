@@ -1,4 +1,4 @@
-// Uses the library while the process exits. Usage: exit_program put|global|cleanup|abandon|report PATH.
+// Uses the library while the process exits. Usage: exit_program put|global|cleanup|abandon|report|write PATH.
 
 #include <openssl/crypto.h>
 
@@ -38,6 +38,14 @@ int main(int /*argument_count*/, char** arguments) {
   if (mode == "report" && std::atexit(close_failed_file) != 0) return 1;
   if (ridge_connect(nullptr, &connected_client) < 0) return 1;
   if (mode == "abandon" || mode == "report") return fail_background_save(arguments[2]);
+  if (mode == "write") {
+    ridge_file* file = nullptr;
+    if (ridge_open(connected_client, arguments[2], O_WRONLY | O_CREAT, 0644, &file) < 0) return 1;
+    // exit() does not run the destructor.
+    const ridgefs::File open_file(file);
+    const std::string buffered_data(3 << 20, 'n');
+    std::exit(ridge_write(file, buffered_data.data(), buffered_data.size(), 0));
+  }
   if (mode == "global") {
     ridge_file* file = nullptr;
     if (ridge_open(connected_client, arguments[2], O_WRONLY | O_CREAT, 0644, &file) < 0) return 1;

@@ -40,3 +40,14 @@ def test_exit_flags_a_failed_save_unless_an_exit_handler_reports_it(start_cluste
                            env=cluster.environment, timeout=COMMAND_TIMEOUT_S)
     assert [row["path"] for row in cluster.run_json("lost", "list", exit_code=None)] == ["/limited/abandon"]
     assert cluster.read_file("/limited/report") == b"contents"
+
+
+def test_exit_saves_buffered_writes_or_flags_their_file(start_cluster):
+    cluster = start_cluster("--tls", storage_count=2)
+    cluster.run("mkdir", "ridge:/limited")
+    cluster.run("quota", "set", "ridge:/limited", "--bytes", "1M")
+    for path in "/file", "/limited/file":
+        subprocess.run([BUILD_DIRECTORY / "tests/bin/exit_program", "write", path], check=True,
+                       env=cluster.environment, timeout=COMMAND_TIMEOUT_S)
+    assert cluster.read_file("/file") == b"n" * (3 << 20)
+    assert [row["path"] for row in cluster.run_json("lost", "list", exit_code=None)] == ["/limited/file"]

@@ -46,6 +46,21 @@ def test_exit_with_daemon_threads(shared_cluster):
         assert start_python(shared_cluster, DAEMON_PROGRAM).wait(COMMAND_TIMEOUT_S) == 0
 
 
+def test_exit_saves_the_writes_of_a_daemon_thread(shared_cluster, store_directory):
+    program = """
+has_written = threading.Event()
+def write_and_wait():
+    file = fs.open(sys.argv[1], "wb")
+    file.raw.write(b"contents")
+    has_written.set()
+    threading.Event().wait()
+threading.Thread(target=write_and_wait, daemon=True).start()
+has_written.wait()
+"""
+    assert start_python(shared_cluster, program, f"{store_directory}/file").wait(COMMAND_TIMEOUT_S) == 0
+    assert shared_cluster.read_file(f"{store_directory}/file") == b"contents"
+
+
 @pytest.mark.parametrize("call", ["fs.open('/file')", "client.execute_requests(requests)"])
 def test_signal_interrupts_call_during_outage(start_cluster, call):
     cluster = start_cluster(storage_count=1)
