@@ -37,6 +37,12 @@ struct RestoreHistory {
     return sequence + 1 >= ancestor_sequence && !RIDGE_IS_BUG_PLANTED("diff-counts-undone-removal");
   }
 
+  BatchPosition get_position(uint64_t sequence) const {
+    const auto restore_count = std::distance(restored_content_sequences.begin(),
+                                             restored_content_sequences.upper_bound(sequence + 1));
+    return {sequence, static_cast<size_t>(restore_count), is_undone(sequence)};
+  }
+
   // By the first content sequence of each incarnation.
   std::map<uint64_t, uint64_t> restored_content_sequences;
   std::set<BlobId> missing_page_blob_ids;  // The reader erases those that it finds.
@@ -52,8 +58,7 @@ struct ChangeLogReader {
     uint64_t sequence = page->first_sequence;
     for (const ChangeBatch& batch : page->batches) {
       if (sequence >= first_sequence) {
-        for (const InodeChange& change : batch.changes)
-          visitor(sequence, change, history.is_undone(sequence));
+        for (const InodeChange& change : batch.changes) visitor(history.get_position(sequence), change);
       }
       ++sequence;
     }
@@ -62,11 +67,13 @@ struct ChangeLogReader {
     // A shard may store the first page after a restore more than once.
     if (page->follows_restore && page->first_sequence > restore_sequence) {
       restore_sequence = page->first_sequence;
+      restored_end_time = last_write_time;
       includes_backup_by_sequence[restore_sequence + 1] =
           includes_backup(page->restored_content_sequence.value_or(restore_sequence));
       has_lost_tail |= page->has_lost_tail || !is_sealed;
       unread_target_ids.insert(page->unread_target_ids.begin(), page->unread_target_ids.end());
     }
+    last_write_time = page->write_time;
     is_sealed = !page->is_unsealed && blob_id >= get_page_blob_id(shard_id, 0);  // Format 1 has no seals.
   }
 
@@ -120,15 +127,18 @@ struct ChangeLogReader {
   uint64_t restore_sequence = first_sequence;
   // By the first content sequence of each incarnation.
   std::map<uint64_t, bool> includes_backup_by_sequence{{0, false}, {first_sequence + 1, true}};
-  bool is_sealed = false;  // By the page that was visited last.
+  bool is_sealed = false;    // By the page that was visited last.
+  WallTime last_write_time;  // Of that page.
+  std::optional<WallTime> restored_end_time;
   bool has_lost_tail = false;
   std::set<TargetId> unread_target_ids;  // By a restore.
 };
 
 }  // namespace
 
-Task<Status> read_change_log(ClusterConnection& connection, ShardId shard_id, ChangeLogState backup_state,
-                             InodeChangeVisitor visitor) {
+Task<Result<std::optional<WallTime>>> read_change_log(ClusterConnection& connection, ShardId shard_id,
+                                                      ChangeLogState backup_state,
+                                                      InodeChangeVisitor visitor) {
   const auto seal = co_await connection.call_shard(shard_id, SealChangeLogRequest{});
   RIDGE_CO_TRY(co_await connection.refresh_map());
   ChangeLogReader reader{shard_id, backup_state.end_sequence, std::move(visitor)};
@@ -142,7 +152,10 @@ Task<Status> read_change_log(ClusterConnection& connection, ShardId shard_id, Ch
   std::vector<TargetId> unread_ids;
   std::ranges::set_intersection(reader.unread_target_ids, lister.get_unread_target_ids(),
                                 std::back_inserter(unread_ids));
-  if (unread_ids.empty()) co_return reader.check_completeness(first_blob_id, seal->end_sequence);
+  if (unread_ids.empty()) {
+    RIDGE_CO_TRY(reader.check_completeness(first_blob_id, seal->end_sequence));
+    co_return reader.restored_end_time;
+  }
   co_return make_error(
       ErrorCode::kDataUnavailable,
       "the change log of shard {} may continue on {}; start them if they still exist, or check "

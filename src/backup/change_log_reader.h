@@ -7,13 +7,20 @@
 
 namespace ridge {
 
-// `is_undone` is set if a restore or an override has taken the change back.
-using InodeChangeVisitor = std::function<void(uint64_t sequence, const InodeChange& change, bool is_undone)>;
+struct BatchPosition {
+  uint64_t sequence = 0;
+  size_t restore_count = 0;  // The restores and overrides between the backup and the batch.
+  bool is_undone = false;    // A restore or an override has taken the batch back.
+};
+
+using InodeChangeVisitor = std::function<void(const BatchPosition& position, const InodeChange& change)>;
 
 // Visits the changes of one shard between the backup that holds `backup_state` and the call. A batch may come
 // more than once, and out of order. If some may be missing, it visits the others and then fails with
-// kDataUnavailable.
-Task<Status> read_change_log(ClusterConnection& connection, ShardId shard_id, ChangeLogState backup_state,
-                             InodeChangeVisitor visitor);
+// kDataUnavailable. If a restore or an override has followed the backup, it returns the
+// ChangeLogPage::write_time of the page before the last one's first page, or zero if there is none.
+Task<Result<std::optional<WallTime>>> read_change_log(ClusterConnection& connection, ShardId shard_id,
+                                                      ChangeLogState backup_state,
+                                                      InodeChangeVisitor visitor);
 
 }  // namespace ridge

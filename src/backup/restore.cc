@@ -203,10 +203,11 @@ Task<Status> load_groups(RestoreOptions options, std::vector<raft::Position> pos
   std::string marker;
   append_write(marker, kMarkerKey,
                encode(Marker{summary.header.creation_time, options.newer_blob_retention}));
+  const auto backup_id = static_cast<uint64_t>(summary.header.creation_time.time_since_epoch().count());
   for (GroupDefinition& group : groups) {
     co_await stage_keys(group_stores, group.shard_id, Bytes::copy_from(marker));
     const raft::Position position = positions.at(to_integer(group.shard_id));
-    const raft::SnapshotMetadata snapshot{raft::get_restored_position(position),
+    const raft::SnapshotMetadata snapshot{raft::get_restored_position(position, backup_id),
                                           {.voters = std::move(group.members)}};
     while (!group_stores[group.shard_id]->try_activate_staging(snapshot))
       co_await sleep_for(kStoreRetryInterval);

@@ -28,6 +28,7 @@ struct BackupArguments {
   std::string newer_backup_path;
   std::string node_name;
   std::string data_directory;
+  bool are_disks_current = false;
 };
 
 Result<ExitCode> print_summary(const GlobalOptions& global, const std::string& path,
@@ -62,7 +63,8 @@ Result<ExitCode> run_verify(const GlobalOptions& global, const BackupArguments& 
   return print_summary(global, arguments.restore.backup_path, summary);
 }
 
-Task<Status> connect_and_compare(std::string config_path, std::string path, FileChangeVisitor visitor) {
+Task<Status> connect_and_compare(std::string config_path, BackupArguments arguments,
+                                 FileChangeVisitor visitor) {
   RIDGE_CO_ASSIGN(const auto session, co_await Session::connect(std::move(config_path), std::nullopt));
   std::vector<InodeId> unreadable_ids;
   const auto add_file = [&](const LostFile& file) {
@@ -75,23 +77,57 @@ Task<Status> connect_and_compare(std::string config_path, std::string path, File
     listing = co_await list_lost_files(session->get_namespace(), session->get_connection(), add_file);
     if (!listing.has_error_code(ErrorCode::kBusy) || get_time() >= deadline) break;
   }
-  RIDGE_CO_TRY(co_await compare_with_change_log(session->get_connection(), std::move(path),
-                                                std::move(unreadable_ids), std::move(visitor)));
-  co_return listing;
+  RIDGE_CO_ASSIGN(const std::optional<WallTime> end_time,
+                  co_await compare_with_change_log(session->get_connection(), arguments.restore.backup_path,
+                                                   std::move(unreadable_ids), std::move(visitor)));
+  RIDGE_CO_TRY(listing);
+  if (!end_time) co_return {};
+  const std::string message = fmt::format("before the last restore or override, the change log ends at {}",
+                                          format_utc_time(*end_time));
+  if (!arguments.are_disks_current) {
+    co_return make_error(ErrorCode::kDataUnavailable,
+                         "{}; the list lacks any later change if storage disks were replaced by older "
+                         "images; if none was, pass --disks-are-current",
+                         message);
+  }
+  print_error(message);
+  co_return {};
+}
+
+std::string format_change(const FileChange& change, bool is_json) {
+  const std::optional<Permissions>& permissions = change.permissions;
+  if (is_json) {
+    Json row{{"path", change.path}, {"change", change.kind}};
+    if (permissions) {
+      row["mode"] = fmt::format("{:04o}", permissions->mode);
+      row["uid"] = permissions->user_id;
+      row["gid"] = permissions->group_id;
+    }
+    return format_json(row);
+  }
+  const std::string values = permissions ? fmt::format(" {:04o} {}:{}", permissions->mode,
+                                                       permissions->user_id, permissions->group_id)
+                                         : "";
+  return escape_for_terminal(fmt::format("{}{} ridge:{}", change.kind, values, change.path));
 }
 
 Result<ExitCode> run_diff(const GlobalOptions& global, const BackupArguments& arguments) {
   std::string text;
-  const auto add_line = [&](const std::string& path, std::string_view change) {
-    text += global.is_json ? format_json({{"path", path}, {"change", change}})
-                           : escape_for_terminal(fmt::format("{} ridge:{}", change, path));
-    text += '\n';
+  Status output_status;
+  const auto flush_text = [&] {
+    if (output_status) output_status = print_text(text);
+    text.clear();
   };
-  const std::string& path = arguments.restore.backup_path;
-  const Status status = RealRuntime().run(arguments.newer_backup_path.empty()
-                                              ? connect_and_compare(global.config_path, path, add_line)
-                                              : compare_backups(path, arguments.newer_backup_path, add_line));
-  RIDGE_TRY(print_text(text));
+  const auto add_line = [&](const FileChange& change) {
+    text += format_change(change, global.is_json) + '\n';
+    if (text.size() >= 64 * kKiB) flush_text();
+  };
+  const Status status = RealRuntime().run(
+      arguments.newer_backup_path.empty()
+          ? connect_and_compare(global.config_path, arguments, add_line)
+          : compare_backups(arguments.restore.backup_path, arguments.newer_backup_path, add_line));
+  flush_text();
+  RIDGE_TRY(output_status);
   RIDGE_TRY(status);
   return ExitCode::kSuccess;
 }
@@ -124,8 +160,9 @@ Result<ExitCode> run_restore(const GlobalOptions& global, const BackupArguments&
   if (global.is_json) return ExitCode::kSuccess;
   RIDGE_TRY(
       print_text("\nRestore the same file on each other initial metadata node, and start them all.\n"
-                 "Every file is then as it was at creation_time. 'ridge backup diff FILE' names those\n"
-                 "that had changed since. 'ridge repair wait' followed by 'ridge lost list' names those\n"
+                 "Every file then has the contents, mode and owner that it had at creation_time.\n"
+                 "'ridge backup diff FILE' names those that had changed since: correct their permissions\n"
+                 "before users connect. 'ridge repair wait' followed by 'ridge lost list' names those\n"
                  "whose old contents no longer exist.\n"));
   return ExitCode::kSuccess;
 }
@@ -143,10 +180,12 @@ void add_backup_command(CommandLine& command_line) {
   command_line.add_group("backup", "Back up and restore the metadata");
   add_command("backup create", "Write the metadata of the running cluster, as of one instant", run_create);
   add_command("backup verify", "Check that a backup is intact and complete, and describe it", run_verify);
-  add_command("backup diff", "List the files that were created, deleted, changed or renamed after a backup",
-              run_diff)
-      .add_option("NEWER_FILE", arguments->newer_backup_path,
+  CLI::App& diff = add_command(
+      "backup diff", "List the files whose names, contents or permissions changed after a backup", run_diff);
+  diff.add_option("NEWER_FILE", arguments->newer_backup_path,
                   "A later backup (default: the change log of the running cluster)");
+  diff.add_flag("--disks-are-current", arguments->are_disks_current,
+                "After a restore: confirm that no storage disk was replaced by an older image");
   CLI::App& restore = add_command(
       "backup restore", "Format one metadata node's empty data directory from a backup", run_restore);
   describe_node_config_option(restore);

@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cli/file_command.h"
+#include "cli/node_config_option.h"
 #include "cli/progress.h"
 #include "cli/replica_survey.h"
 #include "cli/table.h"
@@ -141,7 +142,7 @@ Json convert_replica_to_json(const ReplicaReport& replica) {
 }
 
 Task<Result<ExitCode>> print_replicas(const GlobalOptions& global) {
-  RIDGE_CO_ASSIGN(const ConnectionOptions options, load_client_config(global.config_path));
+  RIDGE_CO_ASSIGN(const ConnectionOptions options, load_recovery_config(global.config_path));
   RpcClient client(options.key, options.transport);
   RIDGE_CO_ASSIGN(const std::vector<ReplicaReport> replicas, co_await query_replicas(client, options));
   std::vector<Json> rows;
@@ -151,7 +152,13 @@ Task<Result<ExitCode>> print_replicas(const GlobalOptions& global) {
 }
 
 Task<Result<ExitCode>> override_replicas(const GlobalOptions& global, const OverrideArguments& arguments) {
-  RIDGE_CO_ASSIGN(const ConnectionOptions options, load_client_config(global.config_path));
+  RIDGE_CO_ASSIGN(
+      const ConnectionOptions options,
+      load_recovery_config(global.config_path.empty() ? kDefaultNodeConfigPath : global.config_path));
+  if (options.key.identity.role != Role::kServer) {
+    co_return make_error(ErrorCode::kPermissionDenied,
+                         "an override needs the cluster secret; pass --config with the path of node.toml");
+  }
   RpcClient client(options.key, options.transport);
   RIDGE_CO_ASSIGN(const std::vector<ReplicaReport> replicas, co_await query_replicas(client, options));
   const auto has_leader = [&](ShardId shard_id) {
@@ -186,6 +193,7 @@ void add_override_command(CommandLine& command_line) {
       [arguments](const GlobalOptions& global) {
         return RealRuntime().run(override_replicas(global, *arguments));
       });
+  describe_node_config_option(command);
   command.add_option("NODE", arguments->node_name, "A surviving metadata node")->required();
   add_count_option(command, "--shard", arguments->shard_id, 0, kMaxShardCount,
                    "Only this shard; 0 is the root group");

@@ -114,19 +114,27 @@ void add_rebalance_command(CommandLine& command_line) {
   command.add_flag("--dry-run", options->is_dry_run, "Report, but move nothing");
 }
 
+// Its --config may also name a node configuration.
+CLI::App& add_recovery_command(CommandLine& command_line, const std::string& name,
+                               const std::string& description, ClusterCommand body) {
+  return command_line.add_command(name, description, [body = std::move(body)](const GlobalOptions& global) {
+    return run_cluster_command(global, body, std::nullopt, load_recovery_config);
+  });
+}
+
 }  // namespace
 
 void add_server_commands(CommandLine& command_line) {
   const auto arguments = std::make_shared<ServerArguments>();
   command_line.add_group("server", "Inspect and retire storage servers");
-  CLI::App& list = add_cluster_command(command_line, "server list", "List the servers",
-                                       std::bind_front(run_server_list, arguments));
+  CLI::App& list = add_recovery_command(command_line, "server list", "List the servers",
+                                        std::bind_front(run_server_list, arguments));
   list.add_option("NODE", arguments->names, "Only these servers");
   list.add_flag("--targets", arguments->should_list_targets, "One line for each target");
 
   const auto add_action = [&](const std::string& name, const char* description, ServerAction action) {
-    CLI::App& command = add_cluster_command(command_line, "server " + name, description,
-                                            std::bind_front(change_servers, action, arguments));
+    CLI::App& command = add_recovery_command(command_line, "server " + name, description,
+                                             std::bind_front(change_servers, action, arguments));
     command.add_option("NODE", arguments->names, "Servers")->required();
     add_count_option(command, "--target", arguments->target_id, 1, UINT32_MAX,
                      "Only the target with this id");

@@ -1,8 +1,10 @@
 #include "cli/session.h"
 
 #include "client/process_identity.h"
-#include "config/client_config.h"
+#include "config/node_config.h"
 #include "config/quantities.h"
+#include "config/settings.h"
+#include "node/server_connection.h"
 #include "runtime/real/real_runtime.h"
 
 namespace ridge {
@@ -16,19 +18,20 @@ Credentials get_command_credentials(const Identity& identity) {
 }
 
 Task<Result<ExitCode>> connect_and_run(const GlobalOptions& global, const ClusterCommand& command,
-                                       Output& output, std::optional<Duration> timeout) {
+                                       Output& output, std::optional<Duration> timeout,
+                                       ConfigLoader load_config) {
   const TimePoint deadline = timeout ? get_time() + *timeout : TimePoint::max();
   RIDGE_CO_ASSIGN(const std::unique_ptr<Session> session,
-                  co_await Session::connect(global.config_path, timeout));
+                  co_await Session::connect(global.config_path, timeout, load_config));
   Result<ExitCode> result = co_await command({*session, output, global.is_json, deadline});
   RIDGE_CO_TRY(co_await session->get_client().close());
   co_return result;
 }
 
 Task<Result<ExitCode>> run_with_output(const GlobalOptions& global, const ClusterCommand& command,
-                                       std::optional<Duration> timeout) {
+                                       std::optional<Duration> timeout, ConfigLoader load_config) {
   Output output;
-  Task<Result<ExitCode>> task = connect_and_run(global, command, output, timeout);
+  Task<Result<ExitCode>> task = connect_and_run(global, command, output, timeout, load_config);
   const std::optional<Result<ExitCode>> result =
       timeout ? co_await with_timeout(*timeout + kTimeoutGracePeriod, std::move(task)) : co_await task;
   co_await output.flush();
@@ -43,9 +46,21 @@ Task<Result<ExitCode>> run_with_output(const GlobalOptions& global, const Cluste
 
 }  // namespace
 
+Result<ConnectionOptions> load_recovery_config(const std::string& path) {
+  RIDGE_ASSIGN(const std::string config_path, find_client_config(path));
+  RIDGE_ASSIGN(const SettingsReader reader, SettingsReader::open(config_path));
+  if (!reader.has_key("secret_file")) return load_client_config(config_path);
+  RIDGE_ASSIGN(NodeConfig config, load_node_config(config_path));
+  config.node.name = "operator";
+  return ConnectionOptions{.meta_addresses = config.node.meta_addresses,
+                           .key = derive_server_key(config.node),
+                           .transport = config.node.transport};
+}
+
 Task<Result<std::unique_ptr<Session>>> Session::connect(std::string config_path,
-                                                        std::optional<Duration> timeout) {
-  RIDGE_CO_ASSIGN(ConnectionOptions options, load_client_config(config_path));
+                                                        std::optional<Duration> timeout,
+                                                        ConfigLoader load_config) {
+  RIDGE_CO_ASSIGN(ConnectionOptions options, load_config(config_path));
   if (timeout) options.connect_timeout = std::max(options.connect_timeout, *timeout);
   RIDGE_CO_ASSIGN(std::unique_ptr<Client> client, co_await Client::connect({.connection = options}));
   co_return std::unique_ptr<Session>(new Session(std::move(client), options));
@@ -66,9 +81,9 @@ Task<Status> Session::check_reachability() {
 }
 
 Result<ExitCode> run_cluster_command(const GlobalOptions& global, const ClusterCommand& command,
-                                     std::optional<Duration> timeout) {
+                                     std::optional<Duration> timeout, ConfigLoader load_config) {
   RealRuntime runtime;
-  return runtime.run(run_with_output(global, command, timeout));
+  return runtime.run(run_with_output(global, command, timeout, load_config));
 }
 
 }  // namespace ridge

@@ -8,17 +8,25 @@
 #include "cli/global_options.h"
 #include "cli/output.h"
 #include "client/client.h"
+#include "config/client_config.h"
 
 namespace ridge {
+
+using ConfigLoader = Result<ConnectionOptions> (*)(const std::string& path);
+
+// Like load_client_config(), but `path` may also be a node configuration, which gives a key of Role::kServer.
+// For the commands that must work while the cluster does not know which keys are revoked.
+Result<ConnectionOptions> load_recovery_config(const std::string& path);
 
 // A command's connection to the cluster, as the user who runs it. With an admin key, permissions are not
 // checked.
 class Session {
  public:
-  // `config_path` is an argument of load_client_config(). A command with a `timeout` waits that long for a
+  // `config_path` is the argument of `load_config`. A command with a `timeout` waits that long for a
   // leader.
   static Task<Result<std::unique_ptr<Session>>> connect(std::string config_path,
-                                                        std::optional<Duration> timeout);
+                                                        std::optional<Duration> timeout,
+                                                        ConfigLoader load_config = load_client_config);
 
   Client& get_client() { return *client_; }
   NamespaceClient& get_namespace() { return client_->get_namespace(); }
@@ -53,7 +61,8 @@ using ClusterCommand = std::function<Task<Result<ExitCode>>(ClusterContext)>;
 // Connects, runs `command` and flushes its output. With a `timeout`, it cancels a command that is still
 // running a little after its deadline.
 Result<ExitCode> run_cluster_command(const GlobalOptions& global, const ClusterCommand& command,
-                                     std::optional<Duration> timeout = std::nullopt);
+                                     std::optional<Duration> timeout = std::nullopt,
+                                     ConfigLoader load_config = load_client_config);
 
 // Time for a command to report the state in which its timeout found the cluster.
 inline constexpr Duration kTimeoutGracePeriod = 4s;

@@ -22,8 +22,6 @@ struct ShardOptions {
   // The highest rate of a metadata node's monotonic clock relative to a client's. The shard waits this share
   // of the validity period for a holder that does not answer.
   uint32_t max_clock_rate_percent = 125;
-  // Bounds RetainedPages, so that a long outage of all but one failure domain cannot fill the metadata disks.
-  uint64_t max_retained_page_bytes = uint64_t{64} << 20;
 };
 
 }  // namespace ridge

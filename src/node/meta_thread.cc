@@ -8,7 +8,6 @@
 #include "meta/shard_host.h"
 #include "node/meta_disk_monitor.h"
 #include "node/meta_rebuild.h"
-#include "node/peer_revocations.h"
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
 #include "raft/incarnation.h"
@@ -81,7 +80,6 @@ class MetaThread {
     connected_.set();
     TaskGroup tasks;
     tasks.spawn(follow_replica_lists());
-    tasks.spawn(peer_revocations_.save_addresses(*connection_));
     if (thread_index_ == 0) {
       RIDGE_CO_TRY(co_await register_node());
       tasks.spawn(repeat_registration());
@@ -209,13 +207,16 @@ class MetaThread {
   Task<Status> confirm_key(const Identity& caller) {
     if (!revocations_)
       co_return make_error(ErrorCode::kUnreachable, "the node has not reached the root group");
+    RIDGE_CO_ASSIGN(const GetMapReply reply, co_await connection_->call_shard(
+                                                 kRootShard, GetMapRequest{connection_->get_map()->epoch}));
+    if (reply.may_lack_revocations)
+      co_return make_error(ErrorCode::kBusy, "the root group has not finished its restore or override");
     RIDGE_CO_TRY(co_await connection_->refresh_map());
     revocations_->apply_known_revocations();
     co_return server_.check_key(caller);
   }
 
   Task<Result<EmptyReply>> override_replica(const Identity& caller, OverrideReplicaRequest request) {
-    RIDGE_CO_TRY(co_await peer_revocations_.check_key(caller, options_.node));
     spdlog::warn("{:?} overrides the {} of shard {}", caller.name,
                  request.should_force_sole_voter ? "membership" : "recovery", request.shard_id);
     RIDGE_CO_TRY(request.should_force_sole_voter ? replica_host_->force_sole_voter(request.shard_id)
@@ -236,8 +237,6 @@ class MetaThread {
   std::unique_ptr<ClusterConnection> connection_;
   RevocationFile revocation_file_{get_thread_directory(options_, thread_index_) + "/revoked-keys"};
   std::optional<RevocationFollower> revocations_;
-  RevocationService revocation_service_{server_};
-  PeerRevocations peer_revocations_{server_, get_thread_directory(options_, thread_index_) + "/addresses"};
   std::optional<ShardHost> shard_host_;
   Event connected_;
   std::set<ShardId> served_shards_;

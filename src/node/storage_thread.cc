@@ -4,7 +4,6 @@
 #include <limits>
 #include <ranges>
 
-#include "node/peer_revocations.h"
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
 #include "node/target_revocations.h"
@@ -169,7 +168,16 @@ class StorageThread {
   }
 
   Task<Result<EmptyReply>> apply_revocations(const Identity& caller, ApplyRevocationsRequest request) {
-    if (request.follows_restore) RIDGE_CO_TRY(co_await target_revocations_->report_to_root());
+    for (const TargetId target_id : request.reporting_target_ids) {
+      if (std::ranges::count(get_targets(), target_id, &Target::get_id) == 0)
+        co_return make_error(ErrorCode::kBusy, "target {} of {} is not running", target_id,
+                             options_.node.name);
+    }
+    if (!request.reporting_target_ids.empty()) {
+      // This makes a restored root group skip the epochs that this thread has seen, before it serves clients.
+      RIDGE_CO_TRY(co_await connection_->refresh_map());
+      RIDGE_CO_TRY(co_await target_revocations_->report_to_root());
+    }
     RIDGE_CO_TRY(co_await revocations_->apply_revocations(caller, request));
     co_await target_revocations_->wait_for_disks();
     co_return EmptyReply{};
@@ -228,7 +236,6 @@ class StorageThread {
   size_t starting_disk_count_ = 0;
   ServerDisks& disks_;
   RpcServer server_;
-  RevocationService revocation_service_{server_};
   RegisterTargetsRequest registration_;  // Without disks.
   std::unique_ptr<ClusterConnection> connection_;
   std::optional<RevocationFollower> revocations_;

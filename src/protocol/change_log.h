@@ -14,11 +14,22 @@ namespace ridge {
 
 inline constexpr uint32_t kChangeLogCopyCount = 3;
 
+struct Permissions {
+  uint32_t mode = 0;
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+
+  bool operator==(const Permissions&) const = default;
+};
+
 // An inode after a change.
 struct InodeChange {
   InodeId inode_id{};
-  std::optional<Link> link;  // The first name, unless the inode was deleted.
+  std::optional<Link> link;  // The first name, unless the inode was deleted. That of the root is empty.
   uint64_t data_generation = 0;
+  // Since format version 5, with `link`.
+  std::optional<Permissions> permissions;
+  uint64_t other_links_checksum = 0;  // The sum of the CRC32C of each further name, as an encoded Link.
 };
 
 // An edit of a file that a backup has, which left its contents as they were.
@@ -69,6 +80,7 @@ struct ChangeLogPage {
   std::optional<uint64_t> restored_content_sequence;
   // With `follows_restore`: a later page than the restore found, whose id a target had recorded. Or zero.
   BlobId missing_page_blob_id{};
+  WallTime write_time;  // Since format version 5. It is only shown to the operator.
 };
 
 // A shard stores it from the first backup on.

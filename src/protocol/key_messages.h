@@ -54,22 +54,9 @@ struct ApplyRevocationsRequest {
   using Reply = EmptyReply;
 
   uint64_t map_epoch = 0;
-  // A storage server first repeats the revocations that its targets have and the root group lacks.
-  bool follows_restore = false;
-};
-
-// Every server thread serves it, also before it has reached the root group.
-inline constexpr Route kRevocationRoute{UINT32_MAX - 3};
-
-// Asks whether the thread knows the key to be revoked. Safe to retry.
-struct QueryRevocationRequest {
-  static constexpr MethodId kMethod = 243;
-  static constexpr Role kMinimumRole = Role::kServer;
-  struct Reply {
-    bool is_revoked = false;
-  };
-
-  uint64_t key_id = 0;
+  // A storage server first repeats the revocations that these targets have and the root group lacks. It fails
+  // with kBusy if one of them is not running.
+  std::vector<TargetId> reporting_target_ids;
 };
 
 }  // namespace ridge

@@ -33,6 +33,7 @@ struct GetMapReply {
   ClusterSettings settings;
   std::vector<uint64_t> revoked_key_ids;  // Those revoked after `known_epoch`. Only for servers.
   uint64_t wall_time_s = 0;               // Of the leader.
+  bool may_lack_revocations = false;      // After a restore or an override. Only servers get such a reply.
 };
 
 // A linearizable read. Safe to retry.
@@ -296,7 +297,7 @@ struct GetReplicaStatusRequest {
 // needs no leader, and can lose acknowledged writes. Safe to retry.
 struct OverrideReplicaRequest {
   static constexpr MethodId kMethod = 232;
-  static constexpr Role kMinimumRole = Role::kAdmin;
+  static constexpr Role kMinimumRole = Role::kServer;  // The node cannot know which keys are revoked.
   using Reply = EmptyReply;
 
   ShardId shard_id{};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "raft/node.h"
 
 namespace ridge::raft {
@@ -38,8 +39,24 @@ bool Node::can_vote_for(Position candidate_position) const {
   if (is_restored_position(candidate_position) && !is_restored_position(log_.get_last_position()))
     return false;
   // Such a leader would delete this replica, and so lose the quorum that elected it.
-  if (has_other_lineage(candidate_position, log_.get_last_position())) return false;
+  if (is_replaced_by_restore(candidate_position)) return false;
   return !restart_proof_ || candidate_position >= *restart_proof_->get_vote_floor();
+}
+
+void Node::record_unrestored_member(MetaNodeId member_id, Position position) {
+  if (is_restored_position(log_.get_last_position()) && !is_restored_position(position))
+    unrestored_member_ids_.insert(member_id);
+}
+
+// A log with entries may be from an earlier restore of the same backup. If it is from this restore instead,
+// none of them is committed while a majority has only the backup.
+bool Node::is_replaced_by_restore(Position position) const {
+  const Position own_position = log_.get_last_position();
+  if (!is_restored_position(own_position) || position == own_position || is_recovery_overridden_ ||
+      RIDGE_IS_BUG_PLANTED("restored-replica-votes-for-old-disk"))
+    return false;
+  const auto is_restored = [&](MetaNodeId member_id) { return !unrestored_member_ids_.contains(member_id); };
+  return is_restored_position(position) || get_quorum_value(is_restored) != 0;
 }
 
 bool Node::has_quorum(const absl::btree_set<MetaNodeId>& member_ids) const {
@@ -75,6 +92,7 @@ void Node::count_votes() {
 }
 
 void Node::receive_vote_request(const Member& sender, const Message& message) {
+  record_unrestored_member(sender.id, message.position);
   if (!can_vote_for(message.position)) return;
   if (message.type == MessageType::kPreVote) {
     // The reply promises that this term is durable here, so a candidate in the next term proves that a

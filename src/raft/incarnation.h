@@ -27,27 +27,17 @@ constexpr uint64_t get_next_incarnation_term(uint64_t term, uint64_t wall_time_s
          << kIncarnationShift;
 }
 
-// The bits of an index from this one on identify the backup that its log continues.
-inline constexpr int kLineageShift = 36;
-
 // It is the same on all nodes. The first election starts the incarnation. The index counts the restores in
-// its upper 16 bits, which the low bits of the backup's index follow.
-constexpr Position get_restored_position(Position backup_position) {
+// its upper 16 bits, and has `backup_id` below them, so that two backups give different positions.
+constexpr Position get_restored_position(Position backup_position, uint64_t backup_id) {
   constexpr uint64_t kRestoreStride = uint64_t{1} << 48;
   return {get_next_incarnation_term(backup_position.term, 0),
-          (backup_position.index / kRestoreStride + 1) * kRestoreStride +
-              (backup_position.index << kLineageShift) % kRestoreStride};
+          (backup_position.index / kRestoreStride + 1) * kRestoreStride + backup_id % (kRestoreStride / 2)};
 }
 
 // True if a log that ends at `position` is a restored backup to which no leader has appended.
 constexpr bool is_restored_position(Position position) {
   return position.term != 0 && position.term == get_incarnation(position.term) << kIncarnationShift;
-}
-
-// True if `own_position` is a restored backup that a log which ends at `position` cannot have continued.
-constexpr bool has_other_lineage(Position position, Position own_position) {
-  return is_restored_position(own_position) && !is_restored_position(position) &&
-         position.index >> kLineageShift != own_position.index >> kLineageShift;
 }
 
 }  // namespace ridge::raft

@@ -172,6 +172,9 @@ class Node {
   void tick_election();
   bool can_campaign() const;
   bool can_vote_for(Position candidate_position) const;
+  void record_unrestored_member(MetaNodeId member_id, Position position);
+  // True if this replica is a restored backup that takes precedence over a log which ends at `position`.
+  bool is_replaced_by_restore(Position position) const;
   bool has_quorum(const absl::btree_set<MetaNodeId>& member_ids) const;
   void send_to_other_members(const Message& message);
   void start_election();
@@ -252,6 +255,8 @@ class Node {
   uint64_t recovery_tick_count_ = 0;
   uint64_t leader_report_tick_count_ = 0;  // Counts down after a member has reported a leader.
   bool is_recovery_overridden_ = false;
+  // While this replica is a restored backup: the members that have shown a log with entries.
+  absl::btree_set<MetaNodeId> unrestored_member_ids_;
   // The senders of requests since the last handshakes. A member that this log lacks may have a newer log.
   std::vector<Member> recent_senders_;
 

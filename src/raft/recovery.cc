@@ -48,7 +48,8 @@ void Node::receive_handshake(const Member& sender, const Message& message) {
 
 void Node::receive_handshake_reply(const Member& sender, Message message) {
   if (!restart_proof_ || message.nonce != options_.nonce) return;
-  if (message.position != Position{} && has_other_lineage(message.position, log_.get_last_position())) {
+  if (!message.configurations.empty()) record_unrestored_member(sender.id, message.position);
+  if (message.position != Position{} && is_replaced_by_restore(message.position)) {
     // A disk with another node id takes no message for `sender`, so it is as good as fenced.
     if (message.configurations.empty()) message.term = term_;
     message.position = {};

@@ -7,6 +7,7 @@
 #include "root/key_registry.h"
 #include "root/load_registry.h"
 #include "root/meta_membership.h"
+#include "root/revocation_recovery.h"
 #include "root/space_reserver.h"
 #include "root/storage_registry.h"
 #include "root/target_rules.h"
@@ -54,28 +55,29 @@ class RootService final : public LeaderService {
         membership_(state_, client, options),
         audit_log_(leadership),
         keys_(leadership, state_, audit_log_, server),
+        revocations_(state_, client),
         service_(server, get_route(kRootShard)) {
-    service_.add_handler<GetMapRequest>(this, &RootService::get_map);
-    service_.add_handler<GetClusterStatusRequest>(this, &RootService::get_cluster_status);
+    add_handler(this, &RootService::get_map);
+    add_handler(this, &RootService::get_cluster_status);
     add_audited_handler(this, &RootService::set_resync_paused);
     add_audited_handler(this, &RootService::start_scrub);
-    service_.add_handler<RegisterTargetsRequest>(&registry_, &StorageRegistry::register_targets);
+    add_handler(&registry_, &StorageRegistry::register_targets);
     add_audited_handler(&registry_, &StorageRegistry::change_server);
-    service_.add_handler(&registry_, &StorageRegistry::record_damage);
-    service_.add_handler(&registry_, &StorageRegistry::report_restored_targets);
-    service_.add_handler<RegisterMetaNodeRequest>(&membership_, &MetaMembership::register_node);
+    add_handler(&registry_, &StorageRegistry::record_damage);
+    add_handler(this, &RootService::report_restored_targets);
+    add_handler(&membership_, &MetaMembership::register_node);
     add_audited_handler(&membership_, &MetaMembership::remove_node);
     add_audited_handler(&keys_, &KeyRegistry::revoke_key);
-    service_.add_handler(&monitor_, &StorageMonitor::report_unreachable);
-    service_.add_handler(&space_reserver_, &SpaceReserver::report_space);
-    service_.add_handler(&space_reserver_, &SpaceReserver::reserve_space);
-    service_.add_handler(&space_reserver_, &SpaceReserver::refresh_target);
-    service_.add_handler(&space_reserver_, &SpaceReserver::get_activity);
-    service_.add_handler(this, &RootService::assign_write_set);
-    service_.add_handler(&keys_, &KeyRegistry::list_keys);
-    service_.add_handler(&loads_, &LoadRegistry::add_report);
-    service_.add_handler(&loads_, &LoadRegistry::get_load);
-    service_.add_handler(&audit_log_, &AuditLog::read_page);
+    add_handler(&monitor_, &StorageMonitor::report_unreachable);
+    add_handler(&space_reserver_, &SpaceReserver::report_space);
+    add_handler(&space_reserver_, &SpaceReserver::reserve_space);
+    add_handler(&space_reserver_, &SpaceReserver::refresh_target);
+    add_handler(&space_reserver_, &SpaceReserver::get_activity);
+    add_handler(this, &RootService::assign_write_set);
+    add_handler(&keys_, &KeyRegistry::list_keys);
+    add_handler(&loads_, &LoadRegistry::add_report);
+    add_handler(&loads_, &LoadRegistry::get_load);
+    add_handler(&audit_log_, &AuditLog::read_page);
     tasks_.spawn(run_format_upgrades(state_));
   }
 
@@ -84,6 +86,19 @@ class RootService final : public LeaderService {
  private:
   template <typename Object, typename Request>
   using Handler = Task<Result<typename Request::Reply>> (Object::*)(const Identity&, Request);
+
+  template <typename Object, RpcRequest Request>
+  void add_handler(Object* object, Handler<Object, Request> handler) {
+    service_.add_handler<Request>(
+        std::bind_front(&RootService::run_handler<Object, Request>, this, object, handler));
+  }
+
+  template <typename Object, RpcRequest Request>
+  Task<Result<typename Request::Reply>> run_handler(Object* object, Handler<Object, Request> handler,
+                                                    const Identity& caller, Request request) {
+    RIDGE_CO_TRY(revocations_.check_caller(caller));
+    co_return co_await (object->*handler)(caller, std::move(request));
+  }
 
   // The role is checked in the handler, so that a refusal is recorded too.
   template <typename Object, RpcRequest Request>
@@ -96,6 +111,7 @@ class RootService final : public LeaderService {
   template <typename Object, RpcRequest Request>
   Task<Result<EncodedMessage>> run_audited_handler(Object* object, Handler<Object, Request> handler,
                                                    const Identity& caller, ReceivedMessage message) {
+    RIDGE_CO_TRY(revocations_.check_caller(caller));
     RIDGE_CO_ASSIGN(Request request, decode<Request>(message.fields.view()));
     auto [action, arguments] = describe_request(request);
     AuditRecord record = make_audit_record(caller, 0, std::move(action), std::move(arguments));
@@ -124,9 +140,22 @@ class RootService final : public LeaderService {
     GetMapReply reply{state_.get_map_changes(request.known_epoch), state_.get_header().settings};
     if (caller.role == Role::kServer) reply.revoked_key_ids = keys_.list_revocations(request.known_epoch);
     reply.wall_time_s = get_wall_time_s();
+    reply.may_lack_revocations = revocations_.is_pending();
     keys_.record_use(caller);
     co_await state_.commit();
     co_return reply;
+  }
+
+  Task<Result<MapEpochReply>> report_restored_targets(const Identity& caller,
+                                                      ReportRestoredTargetsRequest request) {
+    if (request.is_finished &&
+        std::ranges::count(state_.get_header().replaying_shard_ids, request.shard_id) > 0) {
+      // This adds the targets that only the shard knows.
+      RIDGE_CO_TRY(
+          co_await registry_.report_restored_targets(caller, {request.shard_id, request.target_count}));
+      RIDGE_CO_TRY(co_await revocations_.collect_revocations(request.evacuated_target_ids));
+    }
+    co_return co_await registry_.report_restored_targets(caller, std::move(request));
   }
 
   Task<Result<GetClusterStatusReply>> get_cluster_status(const Identity& /*caller*/,
@@ -189,6 +218,7 @@ class RootService final : public LeaderService {
   MetaMembership membership_;
   AuditLog audit_log_;
   KeyRegistry keys_;
+  RevocationRecovery revocations_;
   WriteSetAssigner write_sets_;
   LoadRegistry loads_;
   RpcService service_;

@@ -59,7 +59,7 @@ def audit_restore(deployment: Deployment, backup_path: Path, before: FilesByInod
     recorder = Recorder(deployment.output_directory, "backup")
     with recorder.record("requirement", name="a restore is as reported") as reply:
         deployment.run("repair", "wait", "--timeout", WAIT_TIMEOUT)
-        changes = deployment.run_checked("backup", "diff", backup_path)
+        changes = deployment.run_checked("backup", "diff", backup_path, "--disks-are-current")
         changed_paths = {row["path"] for row in changes if row["change"] != "unreadable"}
         lost_files = deployment.run_checked("lost", "list")
         lost_paths = {file["path"] for file in lost_files if file["path"].startswith(ROOT)}

@@ -3,9 +3,7 @@
 import os
 import subprocess
 
-import pytest
 from harness import run_ridge, wait_until
-from known_issues import check_outcome, mark_known_issue
 from test_backup import restore_node
 from test_monitoring import fetch_page, get_http_address
 from test_security import KeyHolder, create_user, make_public_directory
@@ -56,9 +54,8 @@ def test_user_key_sees_only_its_own_load(shared_cluster, store_directory):
         process.communicate()
 
 
-@mark_known_issue("a restored root group learns of later revocations from the storage servers")
 def test_restored_root_group_refuses_revoked_key_without_storage(start_cluster, tmp_path):
-    cluster = start_cluster(storage_count=1)
+    cluster = start_cluster(storage_count=2)
     admin = KeyHolder(cluster, "create", "--role", "admin")
     cluster.run("backup", "create", tmp_path / "backup")
     cluster.run("key", "revoke", admin.key_id)
@@ -66,8 +63,14 @@ def test_restored_root_group_refuses_revoked_key_without_storage(start_cluster, 
     cluster.run_local("down")
     restore_node(cluster, "meta-0", tmp_path / "backup")
     cluster.spawn("local", "start", cluster.directory, "meta-0")
-    wait_until(lambda: cluster.run("key", "list", exit_code=None).returncode == 0, "the root group serves")
-    check_outcome(admin.run("key", "list", exit_code=None).returncode, 1)
+    secret = ("--config", cluster.directory / "node.toml")
+    wait_until(lambda: cluster.run("server", "list", *secret, exit_code=None).returncode == 0,
+               "the root group serves")
+    assert b"no key is accepted" in admin.run("key", "list", exit_code=1).stderr
+    cluster.run("server", "fail", "storage-1", *secret)
+    cluster.run_local("start", "storage-0")
+    wait_until(lambda: cluster.run("key", "list", exit_code=None).returncode == 0, "keys are accepted")
+    assert b"is revoked" in admin.run("key", "list", exit_code=1).stderr
 
 
 def test_revocation_survives_restore(start_cluster, tmp_path):
@@ -88,24 +91,18 @@ def test_restarted_node_without_quorum_refuses_revoked_key(start_cluster):
     cluster.run("key", "revoke", admin.key_id)
     cluster.run_local("kill", "meta-0", "meta-1", "meta-2")
     cluster.run_local("start", "meta-0")
-    result = admin.run("metadata", "override", "meta-0", "--accept-data-loss", exit_code=1)
+    result = admin.run("metadata", "replicas", exit_code=1)
     assert b"is revoked" in result.stderr
 
 
-@pytest.mark.parametrize("informed_node", [
-    "storage-0", "meta-1",
-    pytest.param(None, marks=mark_known_issue("no node that knows of the revocation is reachable")),
-])
-def test_node_that_missed_a_revocation_refuses_the_key(start_cluster, informed_node):
+def test_node_that_missed_a_revocation_refuses_the_key(start_cluster):
     cluster = start_cluster(storage_count=1, meta_count=3)
     admin = KeyHolder(cluster, "create", "--role", "admin")
     cluster.run("metadata", "wait")
-    address_path = cluster.directory / "meta-0/thread-0/addresses"
-    wait_until(lambda: address_path.exists() and address_path.read_bytes().count(b"127.") == 4,
-               "meta-0 has saved the addresses of all nodes")
     cluster.run_local("kill", "meta-0")
     assert "meta-0" in cluster.run_json("key", "revoke", admin.key_id)[0]["unconfirmed_nodes"]
-    cluster.run_local("kill", *{"meta-1", "meta-2", "storage-0"} - {informed_node})
+    cluster.run_local("kill", "meta-1", "meta-2", "storage-0")
     cluster.run_local("start", "meta-0")
-    result = admin.run("metadata", "override", "meta-0", "--accept-data-loss", exit_code=None)
-    check_outcome((result.returncode, b"is revoked" in result.stderr), (1, True))
+    result = admin.run("metadata", "override", "meta-0", "--accept-data-loss", "--config", admin.config_path,
+                       exit_code=1)
+    assert b"needs the cluster secret" in result.stderr

@@ -5,6 +5,8 @@ import re
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from harness import Cluster, run_ridge, wait_until
 
 META_NAMES = ("meta-0", "meta-1", "meta-2")
@@ -39,7 +41,8 @@ def test_restore_after_losing_every_metadata_disk(start_cluster: Callable[..., C
     cluster.run("mirror", "split", "--mirror-id", 2, "-f", "ridge:/run/mirror", "ridge:/run/split")
 
     def list_changes() -> set[tuple[str, str]]:
-        return {(row["change"], row["path"]) for row in cluster.run_json("backup", "diff", backup_path)}
+        rows = cluster.run_json("backup", "diff", backup_path, "--disks-are-current")
+        return {(row["change"], row["path"]) for row in rows}
 
     expected_changes = {(name, f"/run/{name}") for name in ("changed", "created", "deleted", "renamed")}
     expected_changes.add(("created", "/run/mirror"))
@@ -90,14 +93,14 @@ def test_unchanged_files_survive_conversion_and_rebalancing(start_cluster: Calla
     if destroyed_server >= "storage-4":
         wait_until(lambda: re.search(r"continue on unregistered \(target \d+\);", log_path.read_text()),
                    "the restore names the missing target")
-        cluster.run("server", "fail", "unregistered")
+        cluster.run("server", "fail", "unregistered", "--config", cluster.directory / "node.toml")
     assert start.wait() == 0
 
     cluster.run("repair", "wait", "--timeout", "2m", exit_code=3)
     cluster.run("cp", "-r", "ridge:/run", tmp_path / "restored")
     for path in source_directory.iterdir():
         assert (tmp_path / "restored" / path.name).read_bytes() == path.read_bytes()
-    diff = cluster.run("backup", "diff", tmp_path / "backup", exit_code=1)
+    diff = cluster.run("backup", "diff", tmp_path / "backup", "--disks-are-current", exit_code=1)
     assert diff.stdout == b"unreadable ridge:/single\n" and b"may continue on" in diff.stderr
     cluster.run("rm", "ridge:/single")
     cluster.run("fsck")
@@ -114,8 +117,28 @@ def test_diff_names_a_lost_server_that_may_hold_the_end_of_the_log(start_cluster
     cluster.run_local("wipe", "meta-0", "storage-0")
     restore_node(cluster, "meta-0", tmp_path / "backup")
     cluster.run_local("up")
-    diff = cluster.run("backup", "diff", tmp_path / "backup", exit_code=1)
+    diff = cluster.run("backup", "diff", tmp_path / "backup", "--disks-are-current", exit_code=1)
     assert b"may continue on storage-0" in diff.stderr
+
+
+def test_diff_names_the_permissions_that_a_restore_takes_back(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2)
+    mount_point = cluster.mount()
+    (mount_point / "directory").mkdir(mode=0o755)
+    (mount_point / "file").touch(mode=0o644)
+    cluster.run("backup", "create", tmp_path / "backup")
+    (mount_point / "directory").chmod(0o700)
+    (mount_point / "file").chmod(0o600)
+    cluster.run("backup", "create", tmp_path / "later-backup")
+    cluster.run_local("wipe", "meta-0")
+    restore_node(cluster, "meta-0", tmp_path / "backup")
+    cluster.run_local("up")
+    owner = f"{os.geteuid()}:{os.getegid()}"
+    lines = cluster.run("backup", "diff", tmp_path / "backup", "--disks-are-current").stdout.decode()
+    assert sorted(lines.splitlines()) == [f"permissions 0600 {owner} ridge:/file",
+                                          f"permissions 0700 {owner} ridge:/directory"]
+    rows = cluster.run_json("backup", "diff", tmp_path / "backup", tmp_path / "later-backup")
+    assert {row["path"]: row["mode"] for row in rows} == {"/file": "0600", "/directory": "0700"}
 
 
 def test_diff_names_the_files_that_a_restore_takes_back(
@@ -165,3 +188,25 @@ def test_backup_does_not_reuse_a_partial_file(shared_cluster: Cluster, tmp_path:
         shared_cluster.run("backup", "create", path)
         assert path.lstat().st_mode == 0o100600
     assert other_path.read_bytes() == b"other"
+
+
+@pytest.mark.slow
+def test_memory_of_diff_does_not_grow_with_the_store(start_cluster, tmp_path, monkeypatch):
+    file_count = 1_000_000
+    cluster = start_cluster(storage_count=3)
+    temporary_directory = tmp_path / "temporary"
+    temporary_directory.mkdir()
+    monkeypatch.setenv("TMPDIR", str(temporary_directory))
+
+    def measure_peak_bytes(backup_path):
+        cluster.run("backup", "create", backup_path)
+        _, wait_status, usage = os.wait4(cluster.spawn("backup", "diff", backup_path).pid, 0)
+        assert wait_status == 0
+        return usage.ru_maxrss * 1024
+
+    empty_bytes = measure_peak_bytes(tmp_path / "empty")
+    assert cluster.spawn("bench", "checkpoint", "--config", cluster.config_path, "--workload", "metadata",
+                         "--scale", 0.0001, "--clients", 4, "--preload", file_count,
+                         "--keep-files").wait() == 0
+    assert measure_peak_bytes(tmp_path / "full") - empty_bytes <= 32 * file_count
+    assert list(temporary_directory.iterdir()) == []

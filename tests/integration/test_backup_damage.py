@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import wait_until
-from known_issues import check_outcome, mark_known_issue
 
 
 def restore_backup(cluster, backup_path):
@@ -18,11 +17,11 @@ def restore_backup(cluster, backup_path):
                 "--name", "meta-0", "--data", cluster.directory / "meta-0")
 
 
-@mark_known_issue("a restore cannot detect a rollback of the log's end", is_deterministic=False)
 def test_diff_fails_if_the_end_of_the_change_log_was_rolled_back(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=1)
     cluster.write_file("/deleted", b"")
     cluster.run("backup", "create", tmp_path / "backup")
+    cluster.run("backup", "diff", tmp_path / "backup")
     cluster.run_local("kill", "storage-0")
     shutil.copytree(cluster.directory / "storage-0", tmp_path / "old-disk")
     cluster.run_local("start", "storage-0")
@@ -31,8 +30,8 @@ def test_diff_fails_if_the_end_of_the_change_log_was_rolled_back(start_cluster, 
     shutil.copytree(tmp_path / "old-disk", cluster.directory / "storage-0", dirs_exist_ok=True)
     restore_backup(cluster, tmp_path / "backup")
     cluster.run_local("start", "meta-0", "storage-0")
-    result = cluster.run("backup", "diff", tmp_path / "backup", exit_code=None)
-    check_outcome(result.returncode != 0 or b"/deleted" in result.stdout, True)
+    result = cluster.run("backup", "diff", tmp_path / "backup", exit_code=1)
+    assert b"the change log ends at 2" in result.stderr and b"--disks-are-current" in result.stderr
 
 
 def test_diff_names_files_that_were_being_renamed_by_their_restored_paths(start_cluster, tmp_path):

@@ -213,7 +213,8 @@ def test_override_recovers_from_destroyed_majority(start_cluster: Callable[..., 
     cluster = start_cluster(storage_count=2, meta_count=3)
     cluster.write_file("/file", b"contents")
     cluster.run("metadata", "wait", "--timeout", "2m")
-    override = ["metadata", "override", "meta-0", "--sole-voter", "--accept-data-loss"]
+    override = ["metadata", "override", "meta-0", "--config", cluster.directory / "node.toml",
+                "--sole-voter", "--accept-data-loss"]
     assert b"without a leader" in cluster.run(*override, exit_code=1).stderr
     cluster.run_local("kill", "meta-0")
     cluster.run_local("wipe", "meta-1", "meta-2")

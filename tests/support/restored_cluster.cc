@@ -1,5 +1,6 @@
 #include "support/restored_cluster.h"
 
+#include "cluster/operator_command.h"
 #include "node/meta_directory.h"
 
 namespace ridge {
@@ -27,6 +28,22 @@ Task<> restore_metadata(SimulatedCluster& cluster, RestoreOptions options) {
     co_await run_on_host(cluster.get_host(name), [&] { return restore_node(cluster, name, options); });
   }
   for (const std::string& name : cluster.get_meta_names()) cluster.start_node(name);
+}
+
+Task<Status> declare_server_lost(SimulatedCluster& cluster, std::string server_name, TargetId target_id) {
+  RIDGE_CO_ASSIGN(const auto connection, co_await ClusterConnection::connect(
+                                             cluster.get_connection_options({.role = Role::kServer})));
+  RIDGE_CO_TRY(co_await send_operator_command(
+      *connection, ChangeServerRequest{std::move(server_name), ServerAction::kFail, target_id}));
+  co_return {};
+}
+
+Task<Status> force_sole_voter(SimulatedCluster& cluster, std::string node_name, ShardId shard_id) {
+  const ConnectionOptions options = cluster.get_connection_options({.role = Role::kServer});
+  RpcClient client(options.key, options.transport);
+  RIDGE_CO_TRY(co_await client.call(cluster.get_meta_options(node_name).node.address, kNodeRoute,
+                                    OverrideReplicaRequest{shard_id, true}));
+  co_return {};
 }
 
 Task<> fill_storage_disks(SimulatedCluster& cluster) {

@@ -1,6 +1,7 @@
 #include "meta/change_log/change_logger.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include "base/checksum.h"
 #include "base/simulation_hooks.h"
@@ -45,12 +46,34 @@ uint64_t sum_reconcile_sequences(const ClusterMap& map) {
   return sum;
 }
 
-// One page that cannot be repaired does not stop the repair of the others.
-Task<Status> complete_pages(ClusterConnection& connection, PageLister& lister) {
+// A repair cannot count the copies on targets that are down, and so adds too many. The lowest target ids
+// stay, so that two leaders with different listings cannot delete each other's remaining copies.
+Task<> delete_surplus_copies(ClusterConnection& connection, StoredPage page) {
+  const std::shared_ptr<const ClusterMap> map = connection.get_map();
+  std::ranges::sort(page.target_ids);
+  absl::btree_set<DomainId> kept_domain_ids;
+  for (const TargetId target_id : page.target_ids) {
+    const TargetInfo& target = *map->find_target(target_id);
+    if (!is_target_usable(target)) continue;
+    if (kept_domain_ids.size() < kChangeLogCopyCount) {
+      kept_domain_ids.insert(target.domain_id);
+      continue;
+    }
+    RIDGE_RECORD_BRANCH("surplus copy of a change log page deleted");
+    // After a failure, the next repair finds the copy again.
+    std::ignore =
+        co_await connection.call_target(target_id, DeleteBlobsRequest{std::vector(1, page.blob.blob_id)});
+  }
+}
+
+// One page that cannot be repaired does not stop the repair of the others. The pages from `last_blob_id` on
+// keep all copies, because a restore looks for the last one only on its anchors.
+Task<Status> complete_pages(ClusterConnection& connection, PageLister& lister, BlobId last_blob_id) {
   Status result;
   for (auto pages = co_await lister.list_next_pages(); !pages.empty();
        pages = co_await lister.list_next_pages()) {
     for (StoredPage& page : pages) {
+      if (page.blob.blob_id < last_blob_id) co_await delete_surplus_copies(connection, page);
       if (count_missing_copies(*connection.get_map(), page) == 0) continue;
       RIDGE_RECORD_BRANCH("change log page repaired");
       Result<ByteChain> data = co_await read_page_bytes(connection, page);
@@ -148,10 +171,10 @@ Task<> ChangeLogger::flush_log() {
 void ChangeLogger::record_change(InodeId inode_id, const Inode* inode) {
   // Neither a copy of another shard's directory nor a file that has never had a name is a change.
   if (get_shard_id(inode_id) != state_.shard.get_id() || (inode != nullptr && inode->is_linkable)) return;
-  if (inode != nullptr && !inode->links.empty())
-    queue_.add_inode_change({inode_id, inode->links.front(), inode->contents.layout.data_generation});
-  else if (inode_id != kRootInode)
-    queue_.add_inode_change({inode_id});
+  if (inode != nullptr && inode->directory && RIDGE_IS_BUG_PLANTED("directory-chmod-not-logged") &&
+      inode->mode == S_IRWXU)
+    return;
+  queue_.add_inode_change(inode != nullptr ? make_inode_change(*inode) : InodeChange{inode_id});
 }
 
 Status ChangeLogger::check_admission() const {
@@ -236,6 +259,7 @@ ChangeLogPage ChangeLogger::make_page(Transaction& transaction, std::span<const 
       std::max(static_cast<uint32_t>(state_.shard.get_map().targets.size()), log_.announced_target_count);
   std::erase_if(page.evacuated_target_ids,
                 [&](TargetId target_id) { return std::ranges::binary_search(anchor_ids, target_id); });
+  page.write_time = get_runtime().get_wall_time();
   page.last_grant_sequence = state_.totals.get().last_grant_sequence;
   if (const auto header = load_record<ShardHeader>(transaction, make_key(KeyPrefix::kShardHeader)))
     page.next_inode_sequence = header->next_run_sequence;
@@ -377,7 +401,7 @@ Task<Status> ChangeLogger::restore_missing_copies(std::vector<TargetId> evacuate
   const BlobId first_blob_id = get_page_blob_id(state_.shard.get_id(), log_.first_page_number);
   const Status retained_status = co_await retained_pages_.store_pages(first_blob_id);
   PageLister lister(state_.connection, first_blob_id);
-  Status status = co_await complete_pages(state_.connection, lister);
+  Status status = co_await complete_pages(state_.connection, lister, last_page_.blob.blob_id);
   if (status) status = retained_status;
   // On full targets the attempts continue, but no wait depends on them.
   if ((status || status.has_error_code(ErrorCode::kNoSpace)) && log_.checked_reconcile_sum != reconcile_sum) {

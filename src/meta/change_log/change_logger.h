@@ -70,8 +70,7 @@ class ChangeLogger final : private AcknowledgementGate {
   StoredPage last_page_;  // Its `target_ids` have the page or its id.
   Condition report_needed_;
 
-  RetainedPages retained_pages_{state_.leadership, state_.connection,
-                                state_.shard.get_options().max_retained_page_bytes};
+  RetainedPages retained_pages_{state_.leadership, state_.connection};
   bool is_page_check_due_ = true;  // The previous leader may have left pages with one copy.
   Condition repair_needed_;
   TaskGroup copy_tasks_;

@@ -1,12 +1,13 @@
 #include "meta/change_log/change_queue.h"
 
+#include "base/checksum.h"
 #include "base/simulation_hooks.h"
 #include "meta/records.h"
 
 namespace ridge {
 namespace {
 
-// A page ends with the batch that reaches this size. A batch has at most 1.2 MiB, so a page fits a blob.
+// A page ends with the batch that reaches this size. A batch has at most 1.4 MiB, so a page fits a blob.
 constexpr size_t kPageBytes = 2 * kKiB * RIDGE_STEP_SIZE(128);
 constexpr size_t kMaxBatchChangeCount = 4096;
 constexpr size_t kFragmentBytes = RIDGE_STEP_SIZE(4096) * size_t{256};
@@ -14,6 +15,18 @@ constexpr size_t kFragmentBytes = RIDGE_STEP_SIZE(4096) * size_t{256};
 std::string make_batch_key(uint64_t sequence) { return make_key(KeyPrefix::kChangeBatch, sequence); }
 
 }  // namespace
+
+Permissions get_permissions(const Inode& inode) { return {inode.mode, inode.user_id, inode.group_id}; }
+
+InodeChange make_inode_change(const Inode& inode) {
+  if (inode.id == kRootInode) return {inode.id, Link(), 0, get_permissions(inode)};
+  if (inode.links.empty()) return {inode.id};
+  InodeChange change{inode.id, inode.links.front(), inode.contents.layout.data_generation,
+                     get_permissions(inode)};
+  for (const Link& link : std::span(inode.links).subspan(1))
+    change.other_links_checksum += compute_checksum(encode(link));
+  return change;
+}
 
 ChangeQueue::ChangeQueue(Transaction& transaction) {
   auto state = load_record<ChangeLogState>(transaction, make_key(KeyPrefix::kChangeLogState));

@@ -7,6 +7,10 @@
 
 namespace ridge {
 
+Permissions get_permissions(const Inode& inode);
+// Returns what the change log records of `inode`.
+InodeChange make_inode_change(const Inode& inode);
+
 // The end of a shard's change log, which is committed with the changes but is not yet on the targets.
 class ChangeQueue {
  public:

@@ -6,7 +6,6 @@
 #include "meta/change_log/layout_replay.h"
 #include "meta/change_log/page_store.h"
 #include "meta/namespace/inode_allocator.h"
-#include "protocol/key_messages.h"
 
 namespace ridge {
 namespace {
@@ -77,7 +76,6 @@ class Replay {
     for (Backoff backoff(100ms, 2s);; co_await backoff.wait()) {
       Status status = co_await find_last_page();
       if (status) status = co_await apply_pages();
-      if (status) status = co_await restore_revocations();
       if (status) status = co_await report_targets(true);
       if (status) break;
       report_delay(status.error());
@@ -91,21 +89,8 @@ class Replay {
     spdlog::warn("shard {} cannot finish its restore yet: {}", shard_id_, cause.message);
   }
 
-  // The shard must not serve a key that was revoked after the backup.
-  Task<Status> restore_revocations() {
-    absl::btree_set<Address> addresses;
-    for (const TargetInfo& target : state_.shard.get_map().targets) {
-      if (target.state == TargetState::kUp) addresses.insert(target.address);
-    }
-    std::vector<Task<Result<EmptyReply>>> calls;
-    for (const Address& address : addresses)
-      calls.push_back(
-          connection_.call_node(address, kNodeRoute, ApplyRevocationsRequest{.follows_restore = true}));
-    for (const Result<EmptyReply>& reply : co_await when_all(std::move(calls))) RIDGE_CO_TRY(reply);
-    co_return {};
-  }
-
-  // Makes the map have every target that the last page counts.
+  // Makes the map have every target that the last page counts. With `is_finished`, it also gets the keys that
+  // were revoked after the backup.
   Task<Status> report_targets(bool is_finished) {
     const ReportRestoredTargetsRequest request{shard_id_, last_page_.target_count,
                                                last_page_.evacuated_target_ids, is_finished};
@@ -131,7 +116,7 @@ class Replay {
     return make_error(
         ErrorCode::kUnreachable,
         "its change log may continue on {}; start them, or run 'ridge server fail NODE --target ID' "
-        "for each one that is lost",
+        "with '--config node.toml' for each one that is lost",
         describe_targets(map, awaited_ids));
   }
 

@@ -10,17 +10,16 @@ std::string make_page_key(BlobId blob_id) { return make_key(KeyPrefix::kRetained
 
 }  // namespace
 
-RetainedPages::RetainedPages(Leadership& leadership, ClusterConnection& connection, uint64_t max_bytes)
-    : leadership_(leadership), connection_(connection), max_bytes_(max_bytes) {
+RetainedPages::RetainedPages(Leadership& leadership, ClusterConnection& connection)
+    : leadership_(leadership), connection_(connection) {
   scan_prefix(*BackgroundTransaction(leadership_), make_key(KeyPrefix::kRetainedPage),
-              [&](std::string_view key, std::string_view value) {
-                sizes_by_blob_id_[take_key_component<BlobId>(key)] = value.size();
-                total_bytes_ += value.size();
+              [&](std::string_view key, std::string_view /*value*/) {
+                blob_ids_.insert(take_key_component<BlobId>(key));
               });
 }
 
 void RetainedPages::retain_page(const StoredPage& page, const ByteChain& data) {
-  if (page.target_ids.size() > 1 || total_bytes_ + data.size() > max_bytes_) return;
+  if (page.target_ids.size() > 1) return;
   const ClusterMap& map = *connection_.get_map();
   const DomainId domain_id = map.find_target(page.target_ids.front())->domain_id;
   const auto is_in_other_domain = [&](const TargetInfo& target) {
@@ -28,8 +27,7 @@ void RetainedPages::retain_page(const StoredPage& page, const ByteChain& data) {
   };
   if (std::ranges::none_of(map.targets, is_in_other_domain)) return;
   BackgroundTransaction(leadership_)->put(make_page_key(page.blob.blob_id), data.to_string());
-  sizes_by_blob_id_[page.blob.blob_id] = data.size();
-  total_bytes_ += data.size();
+  blob_ids_.insert(page.blob.blob_id);
 }
 
 void RetainedPages::release_page(const StoredPage& page) {
@@ -37,17 +35,15 @@ void RetainedPages::release_page(const StoredPage& page) {
 }
 
 void RetainedPages::erase_page(BlobId blob_id) {
-  const auto node = sizes_by_blob_id_.extract(blob_id);
-  if (!node) return;
-  total_bytes_ -= node.mapped();
+  if (blob_ids_.erase(blob_id) == 0) return;
   BackgroundTransaction(leadership_)->erase(make_page_key(blob_id));
 }
 
 Task<Status> RetainedPages::store_pages(BlobId first_blob_id) {
   for (BlobId blob_id{};; co_await leadership_.yield_to_requests()) {
-    const auto next_page = sizes_by_blob_id_.upper_bound(blob_id);
-    if (next_page == sizes_by_blob_id_.end()) co_return {};
-    blob_id = next_page->first;
+    const auto next_page = blob_ids_.upper_bound(blob_id);
+    if (next_page == blob_ids_.end()) co_return {};
+    blob_id = *next_page;
     if (blob_id < first_blob_id) {
       erase_page(blob_id);
       continue;
@@ -57,7 +53,7 @@ Task<Status> RetainedPages::store_pages(BlobId first_blob_id) {
     StoredPage page{.blob = {blob_id, static_cast<uint32_t>(data.size()), compute_checksum(data)}};
     const Status status = co_await store_page_copies(connection_, page, data);
     release_page(page);
-    if (sizes_by_blob_id_.contains(blob_id)) RIDGE_CO_TRY(status);
+    if (blob_ids_.contains(blob_id)) RIDGE_CO_TRY(status);
   }
 }
 

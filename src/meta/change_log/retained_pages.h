@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "meta/change_log/page_store.h"
 #include "replica/transaction.h"
@@ -11,9 +11,9 @@ namespace ridge {
 class RetainedPages {
  public:
   // Reads the keys in a transaction of its own.
-  RetainedPages(Leadership& leadership, ClusterConnection& connection, uint64_t max_bytes);
+  RetainedPages(Leadership& leadership, ClusterConnection& connection);
 
-  // Does nothing if `page` has two copies, the cluster has one failure domain, or the size limit is reached.
+  // Does nothing if `page` has two copies, or the cluster has one failure domain.
   void retain_page(const StoredPage& page, const ByteChain& data);
   // Does nothing unless `page` has two copies.
   void release_page(const StoredPage& page);
@@ -25,9 +25,7 @@ class RetainedPages {
 
   Leadership& leadership_;
   ClusterConnection& connection_;
-  uint64_t max_bytes_;
-  absl::btree_map<BlobId, size_t> sizes_by_blob_id_;
-  uint64_t total_bytes_ = 0;
+  absl::btree_set<BlobId> blob_ids_;
 };
 
 }  // namespace ridge

@@ -126,7 +126,7 @@ def test_backup_is_restored_after_resync(cluster: Cluster, has_later_backup: boo
     cluster.run_local("up")
     cluster.run("repair", "wait", "--timeout", "2m")
     assert describe_tree(cluster.mount()) == json.loads((cluster.directory / "manifest.json").read_text())
-    assert cluster.run("backup", "diff", cluster.directory / "backup").stdout == b""
+    assert cluster.run("backup", "diff", cluster.directory / "backup", "--disks-are-current").stdout == b""
     cluster.run("fsck")
 
 

@@ -4,6 +4,7 @@
 
 #include "admin/cluster_admin.h"
 #include "admin/file_admin.h"
+#include "admin/key_admin.h"
 #include "backup/comparison.h"
 #include "backup/create.h"
 #include "cluster/operator_command.h"
@@ -17,6 +18,7 @@ namespace {
 
 constexpr char kBackupPath[] = "/backups/1";
 constexpr char kNewerBackupPath[] = "/backups/2";
+constexpr uint64_t kRevokedKeyId = 0xdead;
 constexpr ByteRange kComparedRange{0, 256 * kKiB};
 constexpr char kMoveCounterName[] = "branch: blob repaired or moved";
 // An idle shard has sealed its change log after this time.
@@ -55,7 +57,7 @@ Task<std::vector<std::string>> list_servers_without_last_page(SimulatedCluster& 
 }
 
 // Returns true if the diff is complete. It may fail only by reporting a gap, in a log that can have one.
-bool check_diff_status(const Status& status, bool is_log_complete) {
+bool check_diff_status(const Result<std::optional<WallTime>>& status, bool is_log_complete) {
   if (status) return true;
   EXPECT_TRUE(!is_log_complete && status.has_error_code(ErrorCode::kDataUnavailable))
       << "backup diff fails without a cause: " << status.error().message;
@@ -75,6 +77,9 @@ Task<> BackupCheck::back_up_files() {
     files_.push_back({path, file.get_inode_id(), chunk_count});
   }
   CO_ASSERT_OK(co_await client_.put_file({}, "/deleted-last", ByteChain()));
+  CO_ASSERT_ASSIGN(const InodeReply directory,
+                   co_await client_.get_namespace().make_directory({}, kRootInode, "private-last", 0755));
+  directory_id_ = directory.attributes.inode_id;
   CO_ASSERT_OK(co_await get_runtime().get_file_system().create_directories("/backups"));
   CO_ASSERT_OK(co_await create_backup(client_.get_connection(), kBackupPath));
   conversions_.spawn(convert_files());
@@ -127,8 +132,59 @@ Task<> BackupCheck::make_last_changes() {
     const auto reply = co_await with_timeout(5s, client.make_directory({}, kRootInode, "created-last", 0755));
     if (reply && *reply) changed_paths_.insert("/created-last");
   }
+  if (draw_boolean(0.3)) co_await restrict_permissions();
   if (!late_server_name_.empty()) cluster_.get_host(late_server_name_).kill();
   is_log_complete_ = !has_outage && !are_disks_full && draw_boolean(0.5) && co_await wait_until_idle();
+}
+
+Task<> BackupCheck::restrict_permissions() {
+  const std::vector<File> candidates{{"/", kRootInode}, {"/private-last", directory_id_}, files_.front()};
+  const File& file = candidates[get_runtime().get_random()() % candidates.size()];
+  const AttributeChange change =
+      draw_boolean(0.7) ? AttributeChange{.mode = 0700} : AttributeChange{.user_id = 7};
+  const auto reply =
+      co_await with_timeout(5s, client_.get_namespace().set_attributes({}, file.inode_id, change));
+  if (!reply || !*reply) co_return;
+  increment_counter("operation: chmod or chown after a backup");
+  changed_paths_.insert(file.path);
+}
+
+Task<> BackupCheck::check_revoked_key() {
+  increment_counter("check: revoked key after a restore");
+  const auto connection = co_await with_timeout(
+      5s, ClusterConnection::connect(
+              cluster_.get_connection_options({.key_id = kRevokedKeyId, .role = Role::kAdmin})));
+  EXPECT_FALSE(connection && *connection) << "unsafe answer: a restored root group accepts a revoked key";
+}
+
+Task<> BackupCheck::check_restore_beside_old_disk() {
+  {
+    CO_ASSERT_ASSIGN(const auto client,
+                     co_await Client::connect({.connection = cluster_.get_connection_options()}));
+    CO_ASSERT_OK(co_await client->get_namespace().make_directory({}, kRootInode, "discarded", 0755));
+  }
+  co_await sleep_for(2s);
+  const std::string name = draw_element(cluster_.get_meta_names());
+  cluster_.get_host(name).kill();
+  const DiskSnapshot image = cluster_.get_host(name).get_disk().take_snapshot("/data");
+  co_await restore_metadata(cluster_, {kBackupPath});
+  // Both faults together need an override, as does any restart while another replica has no log.
+  if (draw_boolean(0.6)) {
+    increment_counter("fault: disk of an earlier restore");
+    cluster_.wipe_node(name);
+    cluster_.get_host(name).get_disk().restore_snapshot(image);
+  } else {
+    // A leader may fail when only some of the replicas have its first entry.
+    co_await sleep_for(get_random_duration(0s, 1s));
+    cluster_.get_host(name).crash();
+  }
+  cluster_.start_node(name);
+  co_await recover_storage_servers();
+  CO_ASSERT_OK(co_await cluster_.wait_until_ready()) << "no convergence after a restore beside an old disk";
+  CO_ASSERT_ASSIGN(const auto client,
+                   co_await Client::connect({.connection = cluster_.get_connection_options()}));
+  EXPECT_ERROR(co_await client->get_file({}, "/discarded"), ErrorCode::kNotFound)
+      << "stale read: a disk of an earlier restore has won an election";
 }
 
 Task<> BackupCheck::roll_back_last_change() {
@@ -182,13 +238,14 @@ Task<> BackupCheck::recover_storage_servers() {
   if (!late_server_name_.empty()) cluster_.start_node(late_server_name_);
   if (co_await cluster_.wait_until_ready(30s)) co_return;
   // No server knows a disk that was added after the backup and has been replaced since.
-  const std::shared_ptr<const ClusterMap> map = cluster_.get_connection().get_map();
+  CO_ASSERT_ASSIGN(const auto connection, co_await ClusterConnection::connect(
+                                              cluster_.get_connection_options({.role = Role::kServer})));
+  const std::shared_ptr<const ClusterMap> map = connection->get_map();
   for (const TargetInfo& target : map->targets) {
     if (target.state == TargetState::kUp || target.is_declared_lost) continue;
     increment_counter("operation: fail a target for a restore");
     EXPECT_OK(co_await send_operator_command(
-        cluster_.get_connection(),
-        ChangeServerRequest{get_server_name(*map, target.id), ServerAction::kFail, target.id}));
+        *connection, ChangeServerRequest{get_server_name(*map, target.id), ServerAction::kFail, target.id}));
   }
 }
 
@@ -197,15 +254,20 @@ Task<> BackupCheck::check_restore() {
   CO_ASSERT_OK(co_await cluster_.wait_until_ready());
   co_await sleep_for(get_random_duration(0s, 5s));
   get_hooks().has_injected_fault = true;
+  CO_ASSERT_OK(co_await revoke_key(cluster_.get_connection(), {kRevokedKeyId, /*allows_unlisted_key=*/true}));
   if (draw_boolean(0.4)) co_await create_newer_backup();
   co_await check_older_restore();
-  if (!newer_contents_.empty() && !testing::Test::HasFailure()) co_await check_newer_restore();
+  if (testing::Test::HasFailure()) co_return;
+  if (!newer_contents_.empty())
+    co_await check_newer_restore();
+  else if (cluster_.get_meta_names().size() >= 3 && draw_boolean(0.5))
+    co_await check_restore_beside_old_disk();
 }
 
 Task<> BackupCheck::check_newer_restore() {
   std::set<std::string> paths;
-  const auto record_path = [&](const std::string& path, std::string_view /*change*/) { paths.insert(path); };
-  const Status status =
+  const auto record_path = [&](const FileChange& change) { paths.insert(change.path); };
+  const auto status =
       co_await compare_with_change_log(cluster_.get_connection(), kNewerBackupPath, {}, record_path);
   // Even a complete log does not record what the restore of the older backup undid.
   const bool reports_restore =
@@ -247,6 +309,7 @@ Task<> BackupCheck::check_older_restore() {
   else
     co_await make_last_changes();
   co_await restore_metadata(cluster_, {kBackupPath});
+  if (draw_boolean(0.3)) co_await check_revoked_key();
   co_await recover_storage_servers();
   CO_ASSERT_OK(co_await cluster_.wait_until_ready()) << "no convergence after a restore";
   CO_ASSERT_ASSIGN(const auto client,
@@ -255,12 +318,13 @@ Task<> BackupCheck::check_older_restore() {
     increment_counter("check: unchanged file restored");
     EXPECT_OK(co_await check_contents(*client, file)) << "data loss by a restore: " << file.path;
   }
-  const Status status = co_await compare_with_change_log(
-      client->get_connection(), kBackupPath, {},
-      [&](const std::string& path, std::string_view /*change*/) { changed_paths_.erase(path); });
+  const auto status =
+      co_await compare_with_change_log(client->get_connection(), kBackupPath, {},
+                                       [&](const FileChange& change) { changed_paths_.erase(change.path); });
   if (is_log_complete_) increment_counter("check: backup diff of an idle cluster");
   if (!check_diff_status(status, is_log_complete_)) co_return;
   increment_counter("check: complete backup diff");
+  EXPECT_TRUE(status->has_value()) << "unsafe answer: backup diff does not notice the restore";
   EXPECT_THAT(changed_paths_, testing::IsEmpty()) << "unsafe answer: backup diff omits a change";
 }
 

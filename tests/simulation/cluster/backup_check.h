@@ -29,6 +29,10 @@ class BackupCheck {
   Task<> convert_files();
   // In some runs, all targets are full or down meanwhile, or all but those of one server.
   Task<> make_last_changes();
+  Task<> restrict_permissions();
+  Task<> check_revoked_key();
+  // Restores the same backup again. One metadata node keeps its disk, or crashes near the first election.
+  Task<> check_restore_beside_old_disk();
   // Deletes a file, and then replaces the disks of all servers but one by images from before the deletion.
   Task<> roll_back_last_change();
   Task<> recover_storage_servers();
@@ -42,6 +46,7 @@ class BackupCheck {
   SimulatedCluster& cluster_;
   Client& client_;
   std::vector<File> files_;
+  InodeId directory_id_{};
   std::map<std::string, std::string>
       newer_contents_;                   // The start of each readable file of the second backup.
   std::string late_server_name_;         // It alone gets the last pages, and starts last after the restore.

@@ -6,6 +6,7 @@
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
 #include "simulation/cluster/workload.h"
+#include "support/restored_cluster.h"
 
 namespace ridge {
 namespace {
@@ -106,9 +107,7 @@ class OverrideCheck {
     for (uint32_t count = draw_integer(1, shard_count - 1); count > 0; --count)
       overridden_shard_ids_.insert(ShardId{draw_integer(1, shard_count)});
     for (const ShardId shard_id : overridden_shard_ids_) {
-      CO_ASSERT_OK(co_await cluster_.get_connection().get_rpc_client().call(
-          cluster_.get_meta_options(kSurvivorName).node.address, kNodeRoute,
-          OverrideReplicaRequest{shard_id, true}));
+      CO_ASSERT_OK(co_await force_sole_voter(cluster_, kSurvivorName, shard_id));
     }
     co_await sleep_for(2s);
     for (const char* name : kOtherNodeNames) cluster_.start_node(name);

@@ -23,9 +23,7 @@ struct DiscardedHistory : RestoreTest {
     cluster.start_node(name);
     co_await sleep_for(5s);
     for (const uint32_t shard_id : shard_ids) {
-      CO_ASSERT_OK(co_await cluster.get_connection().get_rpc_client().call(
-          cluster.get_meta_options(name).node.address, kNodeRoute,
-          OverrideReplicaRequest{ShardId{shard_id}, true}));
+      CO_ASSERT_OK(co_await force_sole_voter(cluster, name, ShardId{shard_id}));
     }
     co_await sleep_for(2s);
   }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "admin/key_admin.h"
 #include "protocol/quota_messages.h"
 #include "unit/backup/restore_fixture.h"
 
@@ -26,9 +27,7 @@ struct Incarnations : RestoreTest {
 
   Task<> override_replicas(std::span<const ShardId> shard_ids) {
     for (const ShardId shard_id : shard_ids) {
-      CO_ASSERT_OK(co_await cluster.get_connection().get_rpc_client().call(
-          cluster.get_meta_options("meta-2").node.address, kNodeRoute,
-          OverrideReplicaRequest{shard_id, true}));
+      CO_ASSERT_OK(co_await force_sole_voter(cluster, "meta-2", shard_id));
     }
   }
 
@@ -308,6 +307,7 @@ struct PartitionOverride : Incarnations {
     co_await create_files("/old");
     co_await stop_survivor();
     co_await create_files("/discarded");
+    co_await sleep_for(2s);  // The partitioning runs in the background.
     CO_ASSERT_ASSIGN(const InodeReply root, co_await client->get_namespace().get_inode({}, kRootInode));
     CO_ASSERT_EQ(root.attributes.partition_count, 3U);
     CO_ASSERT_EQ(co_await count_readable_files("/old"), kFileCount);
@@ -431,8 +431,7 @@ SIMULATION_TEST_F(Incarnations, OverrideWithoutABackupEndsOnceItsDownTargetIsDec
   co_await stop_survivor();
   cluster.get_host("storage-0").kill();
   co_await start_override();
-  CO_ASSERT_OK(co_await send_operator_command(cluster.get_connection(),
-                                              ChangeServerRequest{"storage-0", ServerAction::kFail}));
+  CO_ASSERT_OK(co_await declare_server_lost(cluster, "storage-0"));
   co_await wait_for_restore();
   CO_ASSERT_OK(co_await put_file("/created", "new"));
 }
@@ -449,8 +448,10 @@ SIMULATION_TEST_F(Incarnations, RootOverrideReusesNoTargetId) {
   CO_ASSERT_EQ(target_count, 5U);
   cluster.get_host("storage-4").kill();
   overridden_shard_ids = {kRootShard};
-  co_await override_survivor(true);
+  co_await start_override(true);
   cluster.start_node("storage-5");
+  co_await sleep_for(10s);
+  CO_ASSERT_OK(co_await declare_server_lost(cluster, "unregistered"));
   CO_ASSERT_OK(co_await cluster.wait_until_ready());
   EXPECT_GT(cluster.get_connection().get_map()->targets.size(), target_count)
       << "an empty disk got a target id that a shard references";
@@ -809,6 +810,50 @@ SIMULATION_TEST_F(Incarnations, RestoredMajorityElectsALeaderDespiteADiskOfAnEar
   if (!status) co_return;
   co_await wait_for_restore();
   EXPECT_EQ(co_await read_file("/created"), "/created");
+}
+
+SIMULATION_TEST_F(Incarnations, DiskOfAnEarlierRestoreOfTheSameBackupLosesTheFirstElection) {
+  co_await start_cluster();
+  CO_ASSERT_OK(co_await put_file("/kept", "/kept"));
+  co_await back_up("/backups/1");
+  co_await restore({"/backups/1"});
+  CO_ASSERT_OK(co_await put_file("/discarded", "/discarded"));
+  co_await sleep_for(2s);
+  const DiskSnapshot old_disk = copy_disk("meta-0");
+  client.reset();
+  co_await restore_metadata(cluster, {"/backups/1"});
+  start_with_disk("meta-0", old_disk);
+  co_await wait_for_restore();
+  co_await expect_names_on_all_nodes("/kept", "/discarded");
+}
+
+SIMULATION_TEST_F(Incarnations, UnusedRestoreOfANewerBackupLoses) {
+  co_await start_cluster();
+  CO_ASSERT_OK(co_await put_file("/kept", "/kept"));
+  co_await back_up("/backups/1");
+  CO_ASSERT_OK(co_await put_file("/discarded", "/discarded"));
+  co_await back_up("/backups/2");
+  client.reset();
+  co_await restore_metadata(cluster, {"/backups/2"});
+  const DiskSnapshot old_disk = copy_disk("meta-0");
+  co_await restore_metadata(cluster, {"/backups/1"});
+  start_with_disk("meta-0", old_disk);
+  co_await wait_for_restore();
+  co_await expect_names_on_all_nodes("/kept", "/discarded");
+}
+
+SIMULATION_TEST_F(Incarnations, OverriddenRootGroupAcceptsNoKeyBeforeTheTargetsHaveReported) {
+  co_await start_cluster();
+  co_await stop_survivor();
+  const ConnectionOptions options = cluster.get_connection_options({.key_id = 7, .role = Role::kAdmin});
+  CO_ASSERT_OK(co_await ClusterConnection::connect(options));
+  CO_ASSERT_OK(co_await revoke_key(cluster.get_connection(), {7}));
+  for (const std::string& name : cluster.get_storage_names()) cluster.get_host(name).kill();
+  co_await start_override();
+  EXPECT_FALSE(co_await ClusterConnection::connect(options));
+  for (const std::string& name : cluster.get_storage_names()) cluster.start_node(name);
+  co_await wait_for_restore();
+  EXPECT_ERROR(co_await ClusterConnection::connect(options), ErrorCode::kUnauthenticated);
 }
 
 SIMULATION_TEST_F(Incarnations, RestoredMajorityAdmitsAnOldDiskWithAnotherNodeId) {

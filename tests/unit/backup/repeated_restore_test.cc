@@ -23,15 +23,28 @@ struct RepeatedRestore : RestoreTest {
     co_return all_pages;
   }
 
-  Task<> lose_only_copy_after_outage() {
+  Task<> touch_file(InodeId inode_id) {
+    EXPECT_OK(
+        co_await client->get_namespace().set_attributes({}, inode_id, {.modification_time = TimeChange()}));
+  }
+
+  Task<> lose_only_copy_after_outage(int touch_count = 0) {
     co_await start_cluster();
     CO_ASSERT_OK(co_await put_file("/deleted", ""));
+    CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/" + std::string(kMaxNameLength, 'a'), ""));
     co_await back_up("/backups/1");
     co_await sleep_for(5s);
     SimulatedHost& host = cluster.get_host("storage-0");
     const DiskSnapshot old_disk = host.get_disk().take_snapshot("/data");
     for (const char* name : {"storage-1", "storage-2", "storage-3"}) cluster.get_host(name).kill();
     co_await sleep_for(20s);
+    TaskGroup changes;
+    for (int index = 0; index < touch_count; ++index) {
+      changes.spawn(touch_file(file.inode_id));
+      co_await changes.join(255);
+    }
+    co_await changes.join();
+    co_await sleep_for(5s);
     CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "deleted"));
     for (const std::string& name : cluster.get_meta_names()) cluster.get_host(name).crash();
     for (const std::string& name : cluster.get_meta_names()) cluster.start_node(name);
@@ -240,21 +253,12 @@ SIMULATION_TEST_F(RepeatedRestore, PageSurvivesTheLossOfItsOnlyCopyAfterAnOutage
   co_await lose_only_copy_after_outage();
 }
 
-struct FullPageRetention : RepeatedRestore {
-  FullPageRetention() : RepeatedRestore(make_options()) {}
-
-  static SimulatedClusterOptions make_options() {
-    SimulatedClusterOptions options{.shard_count = 1};
-    options.meta.shard.max_retained_page_bytes = 1;
-    return options;
-  }
-};
-
-SIMULATION_TEST_F(FullPageRetention, DISABLED_PageSurvivesTheLossOfItsOnlyCopy) {
-  co_await lose_only_copy_after_outage();
+// The pages of the outage have over 64 MiB.
+SIMULATION_TEST_F(RepeatedRestore, PageSurvivesTheLossOfItsOnlyCopyAfterALongOutage) {
+  co_await lose_only_copy_after_outage(/*touch_count=*/250000);
 }
 
-SIMULATION_TEST_F(RepeatedRestore, DISABLED_RestartsAddNoCopiesOfPages) {
+SIMULATION_TEST_F(RepeatedRestore, RestartsAddNoCopiesOfPages) {
   co_await start_cluster();
   cluster.start_node("storage-4");
   CO_ASSERT_OK(co_await cluster.wait_until_ready());
@@ -262,6 +266,7 @@ SIMULATION_TEST_F(RepeatedRestore, DISABLED_RestartsAddNoCopiesOfPages) {
   for (size_t index = 0; index < 20; ++index) CO_ASSERT_OK(co_await put_file(fmt::format("/{}", index), ""));
   co_await sleep_for(10s);
   const std::vector<StoredPage> old_pages = co_await list_pages();
+  CO_ASSERT_OK(co_await put_file("/last", ""));  // The last page keeps its surplus copies.
   for (const char* name : {"storage-0", "storage-1"}) cluster.get_host(name).kill();
   for (const char* name : {"storage-0", "storage-1"}) {
     co_await sleep_for(15s);
@@ -271,7 +276,7 @@ SIMULATION_TEST_F(RepeatedRestore, DISABLED_RestartsAddNoCopiesOfPages) {
   const std::vector<StoredPage> pages = co_await list_pages();
   CO_ASSERT_TRUE(!old_pages.empty() && pages.size() >= old_pages.size());
   for (size_t index = 0; index < old_pages.size(); ++index)
-    EXPECT_LE(pages[index].target_ids.size(), old_pages[index].target_ids.size()) << "a restart added a copy";
+    EXPECT_EQ(pages[index].target_ids.size(), kChangeLogCopyCount) << index;
 }
 
 SIMULATION_TEST_F(RepeatedRestore, ReadsServersThatWereRemovedAtTheBackup) {

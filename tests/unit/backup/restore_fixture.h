@@ -58,13 +58,21 @@ class RestoreTest {
   }
 
   // The last element is the error, if there is one.
-  Task<std::vector<std::string>> list_changes(std::string backup_path) {
+  Task<std::vector<std::string>> list_changes(std::string backup_path, std::string newer_backup_path = {}) {
     std::vector<std::string> lines;
-    const Status status =
-        co_await compare_with_change_log(cluster.get_connection(), std::move(backup_path), {},
-                                         [&](const std::string& path, std::string_view change) {
-                                           lines.push_back(fmt::format("{} {}", change, path));
-                                         });
+    const auto add_line = [&](const FileChange& change) {
+      lines.push_back(fmt::format("{} {}", change.kind, change.path));
+      if (const auto& permissions = change.permissions)
+        lines.back() +=
+            fmt::format(" {:o} {}:{}", permissions->mode, permissions->user_id, permissions->group_id);
+    };
+    Status status;
+    if (!newer_backup_path.empty())
+      status = co_await compare_backups(backup_path, newer_backup_path, add_line);
+    else if (auto end_time =
+                 co_await compare_with_change_log(cluster.get_connection(), backup_path, {}, add_line);
+             !end_time)
+      status = end_time.error();
     std::ranges::sort(lines);
     if (!status) lines.push_back(describe_error(status.error().code));
     co_return lines;

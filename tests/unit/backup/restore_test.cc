@@ -101,7 +101,8 @@ SIMULATION_TEST_F(RestoreTest, ChangeLogNamesWhatEachRestoreTookBack) {
   co_await restore({"/backups/1"});
   EXPECT_EQ(co_await read_file("/second"), "/second");
   EXPECT_THAT(co_await list_changes("/backups/1"),
-              ElementsAre("changed /second", "changed /truncated", "created /created", "deleted /deleted"));
+              ElementsAre("changed /second", "changed /truncated", "created /created", "deleted /deleted",
+                          "permissions /truncated 600 0:0"));
 }
 
 SIMULATION_TEST_F(RestoreTest, UnchangedFilesSurviveConversionsAndRepeatedRestores) {
@@ -225,8 +226,7 @@ SIMULATION_TEST_F(RestoreTest, WaitsForTheOnlyCopyOfTheLastPageBeyondTheFailureD
 
 SIMULATION_TEST_F(RestoreTest, DiffFailsUntilAServerThatTheRestoreSkippedReturns) {
   co_await restore_without_last_page(*this);
-  CO_ASSERT_OK(co_await send_operator_command(cluster.get_connection(),
-                                              ChangeServerRequest{"storage-0", ServerAction::kFail}));
+  CO_ASSERT_OK(co_await declare_server_lost(cluster, "storage-0"));
   co_await wait_for_restore();
   EXPECT_THAT(co_await list_changes("/backups/1"), ElementsAre(describe_error(ErrorCode::kDataUnavailable)));
   cluster.start_node("storage-0");
