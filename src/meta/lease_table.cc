@@ -371,8 +371,8 @@ void LeaseTable::expire_leases() {
     const TimePoint stored_until = holder.contents_valid_until +
                                    (holder.id == 0 ? 0 : kIdleContentHolderPeriodCount) * get_wait_period();
     // The recall of a range lease needs the holder, and the next leader needs its record.
-    if (now < stored_until || unreclaimed_keys_.contains(entry.first) ||
-        (holder.has_range_leases && range_leases_.has_session(holder.session_id)))
+    if (now < stored_until || (holder.has_range_leases && (earlier_inode_ids_.contains(holder.session_id) ||
+                                                           range_leases_.has_session(holder.session_id))))
       return false;
     if (holder.is_stored) erase_content_holder(*BackgroundTransaction(leadership_), entry.first, holder);
     // An earlier removal would look like a failover to the client, which would then renew its leases.

@@ -32,8 +32,8 @@ struct RequestContext;
 //
 // A holder's content leases cover its session's files in the OpenTable. Such a holder is stored, and the next
 // leader treats all files as covered until the holder has opened its files again. Each file that the holder's
-// session has open also counts as leased whole, until it has reclaimed its range leases or the session has
-// ended.
+// session has open for writing also counts as leased whole, until it has reclaimed its range leases or the
+// session has ended.
 class LeaseTable {
  public:
   // What the reply to a request waits for.
@@ -95,8 +95,9 @@ class LeaseTable {
   void release_range_leases(InodeId inode_id, SessionId session_id, uint64_t open_number);
   // Call it when the session ends.
   void end_range_leases(SessionId session_id);
-  // Call it at the start of the term, for the stored holders that have outlasted their sessions.
-  void remove_expired_sessions(absl::FunctionRef<bool(SessionId)> is_alive);
+  // Call it at the start of the term, for each writable open of a live session. `key_id` owns the session.
+  void add_earlier_writer(InodeId inode_id, SessionId session_id, uint64_t key_id);
+  bool may_have_range_lease(InodeId inode_id, SessionId session_id) const;
 
   // Adds LeaseKind::kExclusive to the name set that the request has just leased, unless that conflicts.
   bool grant_exclusive_lease(InodeId directory_id);
@@ -198,6 +199,8 @@ class LeaseTable {
   // Returns a session other than `session_id` that may have a range lease of an earlier term on the file, or
   // zero.
   SessionId find_unreclaimed_session(InodeId inode_id, SessionId session_id) const;
+  // Returns true if the session had any.
+  bool remove_earlier_writes(SessionId session_id);
   void finish_range_recalls(const Holder& holder, const PollRecallsRequest& request);
 
   Leadership& leadership_;
@@ -232,8 +235,9 @@ class LeaseTable {
   absl::btree_map<std::pair<InodeId, HolderKey>, Invalidation> invalidations_;
   absl::flat_hash_map<InodeId, ExclusiveLease> exclusive_leases_;
   RangeLeaseTable range_leases_{std::bind_front(&LeaseTable::send_range_recall, this)};
-  absl::btree_set<HolderKey>
-      unreclaimed_keys_;  // The stored holders that have not reclaimed their range leases.
+  // The files on which sessions may have range leases of earlier terms, by file and by session.
+  OpenTable earlier_writers_;
+  absl::btree_map<SessionId, std::vector<InodeId>> earlier_inode_ids_;
 
   // Of the present request.
   const RequestHeader* header_ = nullptr;  // Null outside a request.

@@ -57,7 +57,6 @@ void LeaseTable::load_content_holders(Transaction& transaction) {
     holder->contents_valid_until = get_time() + record.wait_period;
     // A client that gets a new holder id acts as if kAllFiles had been recalled.
     holder->unfinished_recalls = {{kAllFiles}};
-    unreclaimed_keys_.insert(key);
     if (!RIDGE_IS_BUG_PLANTED("content-leases-lost-in-failover"))
       invalidations_[{kAllFiles, key}] = {holder, {kAllFiles}, holder->contents_valid_until};
   });

@@ -20,10 +20,9 @@ uint64_t LeaseTable::send_range_recall(SessionId session_id, InodeId inode_id) {
 }
 
 SessionId LeaseTable::find_unreclaimed_session(InodeId inode_id, SessionId session_id) const {
-  if (unreclaimed_keys_.empty() || RIDGE_IS_BUG_PLANTED("range-leases-lost-in-failover")) return {};
-  for (const SessionId other_id : opens_.list_sessions(inode_id)) {
-    const auto key = unreclaimed_keys_.lower_bound({other_id, 0});
-    if (other_id != session_id && key != unreclaimed_keys_.end() && key->first == other_id) return other_id;
+  if (RIDGE_IS_BUG_PLANTED("range-leases-lost-in-failover")) return {};
+  for (const SessionId other_id : earlier_writers_.list_sessions(inode_id)) {
+    if (other_id != session_id && opens_.has_open(inode_id, other_id)) return other_id;
   }
   return {};
 }
@@ -60,13 +59,28 @@ void LeaseTable::release_range_leases(InodeId inode_id, SessionId session_id, ui
 
 void LeaseTable::end_range_leases(SessionId session_id) {
   range_leases_.remove_session(session_id);
-  unreclaimed_keys_.erase(unreclaimed_keys_.lower_bound({session_id, 0}),
-                          unreclaimed_keys_.upper_bound({session_id, UINT64_MAX}));
+  remove_earlier_writes(session_id);
   release_hook_();
 }
 
-void LeaseTable::remove_expired_sessions(absl::FunctionRef<bool(SessionId)> is_alive) {
-  absl::erase_if(unreclaimed_keys_, [&](const HolderKey& key) { return !is_alive(key.first); });
+void LeaseTable::add_earlier_writer(InodeId inode_id, SessionId session_id, uint64_t key_id) {
+  // The libraries have no content leases, and so no range leases.
+  const auto entry = holders_.find({session_id, key_id});
+  if (entry == holders_.end()) return;
+  entry->second->has_range_leases = true;
+  earlier_writers_.insert_open(inode_id, session_id);
+  earlier_inode_ids_[session_id].push_back(inode_id);
+}
+
+bool LeaseTable::remove_earlier_writes(SessionId session_id) {
+  const auto entry = earlier_inode_ids_.extract(session_id);
+  if (!entry) return false;
+  for (const InodeId inode_id : entry.mapped()) earlier_writers_.erase_open(inode_id, session_id);
+  return true;
+}
+
+bool LeaseTable::may_have_range_lease(InodeId inode_id, SessionId session_id) const {
+  return earlier_writers_.has_open(inode_id, session_id) || range_leases_.has_writer(inode_id, session_id);
 }
 
 void LeaseTable::finish_range_recalls(const Holder& holder, const PollRecallsRequest& request) {
@@ -74,10 +88,9 @@ void LeaseTable::finish_range_recalls(const Holder& holder, const PollRecallsReq
     return is_recall_finished({inode_id, sequence}, request.acknowledged_sequence,
                               request.unfinished_range_recalls);
   };
-  bool has_released_any =
-      holder.has_range_leases && range_leases_.finish_recalls(holder.session_id, is_answered);
-  if (is_answered(kAllFiles, 0))
-    has_released_any |= unreclaimed_keys_.erase({holder.session_id, holder.key_id}) > 0;
+  if (!holder.has_range_leases) return;
+  bool has_released_any = range_leases_.finish_recalls(holder.session_id, is_answered);
+  if (is_answered(kAllFiles, 0)) has_released_any |= remove_earlier_writes(holder.session_id);
   if (has_released_any) release_hook_();
 }
 

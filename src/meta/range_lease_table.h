@@ -26,6 +26,9 @@ class RangeLeaseTable {
   void remove_writer(InodeId inode_id, SessionId session_id, uint64_t open_number = UINT64_MAX);
   void remove_closed_writers(const OpenTable& opens);
   void remove_session(SessionId session_id);
+  bool has_writer(InodeId inode_id, SessionId session_id) const {
+    return writers_.contains({session_id, inode_id});
+  }
   bool has_session(SessionId session_id) const;
   // True if the file has one writer and no unfinished recall.
   bool has_exclusive_writer(InodeId inode_id) const;

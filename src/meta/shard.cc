@@ -33,7 +33,6 @@ Shard::Shard(Leadership& leadership, ClusterConnection& connection, const ShardO
       receipts_(cluster_secret),
       audit_log_(leadership) {
   leases_.set_release_hook([this] { intent_locks_->wake_waiters(); });
-  leases_.remove_expired_sessions(std::bind_front(&Shard::is_session_alive, this));
   add_session_end_hook([this](Transaction&, SessionId session_id) {
     leases_.end_range_leases(session_id);
     leases_.recall_session_content_leases(session_id);

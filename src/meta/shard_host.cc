@@ -118,7 +118,7 @@ class ShardService final : public LeaderService {
           !status.has_error_code(ErrorCode::kBusy))
         RIDGE_TRY(status);
       if (shard_.get_opens().has_open(inode_id, context.session_id))
-        get_lifetime().record_lease(context, inode_id);
+        get_lifetime().record_writer(context, inode_id);
       return lease_range(shard_, context, request);
     };
     co_return co_await shard_.run_read<LeaseRangeReply>(identity, request.header, inode_id, lease);

@@ -81,8 +81,13 @@ InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_loc
   for (const SessionId session_id : shard_.get_sessions().list_sessions_keeping_files_open()) {
     unreported_session_ids_.insert(session_id);
   }
-  for (const auto& [session_id, inode_id] : stored_opens_.get_opens()) {
-    if (unreported_session_ids_.contains(session_id)) record_open(session_id, inode_id, TimePoint::min());
+  for (const auto& [open, state] : stored_opens_.get_opens()) {
+    const auto [session_id, inode_id] = open;
+    if (!unreported_session_ids_.contains(session_id)) continue;
+    record_open(session_id, inode_id, TimePoint::min());
+    if (state == OpenState::kWritable)
+      shard_.get_leases().add_earlier_writer(inode_id, session_id,
+                                             shard_.get_sessions().find_active(session_id)->key_id);
   }
   shard_.add_session_end_hook(std::bind_front(&InodeLifetime::retain_orphans, this));
   shard_.get_leases().set_inode_release_hook(
@@ -116,13 +121,19 @@ void InodeLifetime::record_open(SessionId session_id, InodeId inode_id, TimePoin
 
 void InodeLifetime::record_open(RequestContext& context, InodeId inode_id, const OpenOptions& open) {
   record_open(context.session_id, inode_id, get_time());
-  stored_opens_.store_open(context.transaction, context.session_id, inode_id);
+  // A mount's request for a range lease follows, and then needs no log write of its own.
+  stored_opens_.store_open(context.transaction, context.session_id, inode_id,
+                           (open.access & kWriteAccess) != 0 ? OpenState::kWritable : OpenState::kReadOnly);
   std::optional<uint64_t>& count = shard_.get_sessions().find_active(context.session_id)->close_report_count;
   count = std::max(count.value_or(0), open.close_report_count);
 }
 
 void InodeLifetime::record_lease(RequestContext& context, InodeId inode_id) {
-  stored_opens_.store_open(context.transaction, context.session_id, inode_id);
+  stored_opens_.store_open(context.transaction, context.session_id, inode_id, OpenState::kReadOnly);
+}
+
+void InodeLifetime::record_writer(RequestContext& context, InodeId inode_id) {
+  stored_opens_.store_open(context.transaction, context.session_id, inode_id, OpenState::kWritable);
 }
 
 void InodeLifetime::record_close(const ReportCloseRequest& request) {
@@ -134,11 +145,15 @@ void InodeLifetime::record_close(const ReportCloseRequest& request) {
     reported_closes_.insert_open(request.inode_id, session_id);
 }
 
-bool InodeLifetime::needs_stored_open(SessionId session_id, InodeId inode_id) const {
+OpenState InodeLifetime::get_open_state(SessionId session_id, InodeId inode_id) const {
   const bool is_open =
       shard_.get_opens().has_open(inode_id, session_id) && !reported_closes_.has_open(inode_id, session_id);
-  return shard_.is_session_alive(session_id) &&
-         (is_open || shard_.get_leases().has_lease(session_id, {inode_id}));
+  const LeaseTable& leases = shard_.get_leases();
+  if (!shard_.is_session_alive(session_id) || (!is_open && !leases.has_lease(session_id, {inode_id})))
+    return OpenState::kClosed;
+  return leases.may_have_range_lease(inode_id, session_id) && !RIDGE_IS_BUG_PLANTED("writer-stored-as-reader")
+             ? OpenState::kWritable
+             : OpenState::kReadOnly;
 }
 
 LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId session_id,
@@ -172,7 +187,8 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
     // The end of a retention or a restore has dropped the open.
     if (!shard_.get_opens().has_open(inode_id, session_id) &&
         open_times_[session_id].size() < kMaxStoredOpenCount)
-      stored_opens_.store_open(*BackgroundTransaction(leadership), session_id, inode_id);
+      stored_opens_.store_open(*BackgroundTransaction(leadership), session_id, inode_id,
+                               OpenState::kReadOnly);
     record_open(session_id, inode_id, end_time);
     if (orphan_ids_.contains(inode_id) && !orphan_holders_.has_open(inode_id, session_id)) {
       orphan_holders_.insert_open(inode_id, session_id);

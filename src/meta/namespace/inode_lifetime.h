@@ -35,6 +35,8 @@ class InodeLifetime {
   void record_open(RequestContext& context, InodeId inode_id, const OpenOptions& open);
   // The session can now open the file without a request.
   void record_lease(RequestContext& context, InodeId inode_id);
+  // Call it before the session gets a range lease, in the same transaction.
+  void record_writer(RequestContext& context, InodeId inode_id);
   void record_close(const ReportCloseRequest& request);
   // Call it outside any transaction.
   LeaderTimestamp handle_report(const Caller& caller, SessionId session_id, const SessionReport& report);
@@ -55,7 +57,7 @@ class InodeLifetime {
  private:
   // `open_time` is the latest time at which the open may take place.
   void record_open(SessionId session_id, InodeId inode_id, TimePoint open_time);
-  bool needs_stored_open(SessionId session_id, InodeId inode_id) const;
+  OpenState get_open_state(SessionId session_id, InodeId inode_id) const;
   void release_opens_before(SessionId session_id, TimePoint end_time);
   void store_orphan(Transaction& transaction, InodeId inode_id);
   // Removes the files that are no longer open from the list of a session that has resumed.
@@ -86,8 +88,7 @@ class InodeLifetime {
   absl::btree_set<InodeId> orphan_ids_;
   absl::btree_set<InodeId> candidate_ids_;  // Orphans that may no longer be open.
   Condition candidates_changed_;
-  StoredOpens stored_opens_{shard_.get_leadership(),
-                            std::bind_front(&InodeLifetime::needs_stored_open, this)};
+  StoredOpens stored_opens_{shard_.get_leadership(), std::bind_front(&InodeLifetime::get_open_state, this)};
   TaskGroup tasks_;
 };
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include <functional>
 
@@ -9,27 +9,35 @@
 
 namespace ridge {
 
+enum class OpenState : uint8_t {
+  kClosed = 0,
+  kReadOnly,
+  kWritable,  // The session may have range leases on the file.
+};
+
 // A key for each file that a session may have open. A later leader gets no report from a silent client, and
 // learns of its files from these keys.
 class StoredOpens {
  public:
   using Open = std::pair<SessionId, InodeId>;
 
-  // Reads the keys in a transaction of its own. A key is erased some time after `is_needed` turns false.
-  StoredOpens(Leadership& leadership, std::function<bool(SessionId, InodeId)> is_needed);
+  // Reads the keys in a transaction of its own. A stored state is lowered some time after the result of
+  // `get_state` is.
+  StoredOpens(Leadership& leadership, std::function<OpenState(SessionId, InodeId)> get_state);
 
-  // The result of `transaction` is revealed only once the key is committed.
-  void store_open(Transaction& transaction, SessionId session_id, InodeId inode_id);
-  const absl::btree_set<Open>& get_opens() const { return opens_; }
+  // Raises the stored state to at least `state`. The result of `transaction` is revealed only once that is
+  // committed.
+  void store_open(Transaction& transaction, SessionId session_id, InodeId inode_id, OpenState state);
+  const absl::btree_map<Open, OpenState>& get_opens() const { return opens_; }
 
  private:
-  Task<> erase_unneeded_keys();
+  Task<> lower_states();
   // Returns where to continue, or nullopt at the end.
-  std::optional<Open> erase_unneeded_page(Open first_open);
+  std::optional<Open> lower_page_states(Open first_open);
 
   Leadership& leadership_;
-  std::function<bool(SessionId, InodeId)> is_needed_;
-  absl::btree_set<Open> opens_;
+  std::function<OpenState(SessionId, InodeId)> get_state_;
+  absl::btree_map<Open, OpenState> opens_;
   Condition open_added_;
   TaskGroup tasks_;
 };

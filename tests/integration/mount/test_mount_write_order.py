@@ -143,6 +143,27 @@ def test_change_follows_the_unsaved_write_of_a_paused_mount(shared_cluster, dire
     assert (directories[0] / "file").read_bytes() == expected
 
 
+def test_resumed_mount_saves_its_other_bytes_and_its_later_writes(shared_cluster, directories, mount_point):
+    def write_on_other_mount():
+        with open(directories[1] / "file", "r+b", 0) as second:
+            os.pwrite(second.fileno(), b"bbbb", 2)
+
+    process = mount_in_foreground(shared_cluster, mount_point)
+    (directories[0] / "file").touch()
+    with (open(mount_point / directories[0].name / "file", "r+b", 0) as first,
+          ThreadPoolExecutor(1) as executor):
+        first.write(b"aaaaaaaa")
+        with pause_processes(process.pid):
+            other_write = executor.submit(write_on_other_mount)
+            time.sleep(CONTENT_LEASE_WAIT_S + 1)
+        other_write.result()
+        os.pwrite(first.fileno(), b"c", 3)
+        os.fsync(first)
+        os.pwrite(first.fileno(), b"d", 4)
+        assert os.pread(first.fileno(), 8, 0) == b"aabcdbaa"
+    assert (directories[0] / "file").read_bytes() == b"aabcdbaa"
+
+
 @pytest.mark.slow
 def test_expired_mount_saves_only_the_files_that_nobody_has_changed(shared_cluster, directories, mount_point):
     process = mount_in_foreground(shared_cluster, mount_point)

@@ -200,6 +200,91 @@ SIMULATION_TEST_F(RangeLeasing, ChangeWaitsForAPausedMountAlsoAcrossAFailover) {
   EXPECT_TRUE(has_bytes(co_await get_contents(), "put"));
 }
 
+SIMULATION_TEST_F(RangeLeasing, ChangeAfterAFailoverDoesNotWaitForTheSessionOfAReader) {
+  CO_ASSERT_OK(co_await start_mounts(0));
+  const auto run_reader = [](RangeLeasing* test) -> Task<> {
+    CO_ASSERT_ASSIGN(auto new_client, co_await test->connect_client());
+    Mount mount(*new_client);
+    const bool has_written = get_random_index(2) == 0;
+    if (has_written) CO_ASSERT_OK(co_await mount.open_file(in_root("file")));
+    CO_ASSERT_ASSIGN(const OpenFile file, co_await new_client->open_file({}, in_root("file"), O_RDONLY));
+    CO_ASSERT_OK(co_await mount.leases.add_file(file.get_cached_attributes(), 0));
+    if (has_written) CO_ASSERT_OK(co_await mount.close_file());
+    co_await sleep_for(2 * kKeepAliveInterval);
+    test->write_buffered.set();
+    co_await test->mount_resumed.wait();
+  };
+  paused_process = cluster.get_host("paused").start_process(std::bind_front(run_reader, this));
+  co_await write_buffered.wait();
+  paused_process->pause();
+  co_await fail_over();
+  const TimePoint start_time = get_time();
+  CO_ASSERT_OK(co_await client->put_file({}, in_root("file"), to_chain("put")));
+  EXPECT_LT(get_time() - start_time, kSessionTimeout / 2);
+  co_await resume_mount();
+}
+
+SIMULATION_TEST_F(RangeLeasing, ChangeAfterAFailoverDoesNotWaitForClientsThatNeverReclaim) {
+  CO_ASSERT_OK(co_await start_mounts(0));
+  CO_ASSERT_ASSIGN(const auto library_client, co_await connect_client({.uses_leases = true}));
+  CO_ASSERT_ASSIGN(const OpenFile library_file,
+                   co_await library_client->open_file({}, in_root("file"), O_RDWR));
+  // Without its ContentLeases, it is in the state of a mount that is stopping.
+  CO_ASSERT_ASSIGN(const auto reader, co_await connect_client());
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await reader->open_file({}, in_root("file"), O_RDONLY));
+  CO_ASSERT_OK(co_await mounts.emplace_back(*reader).leases.add_file(file.get_cached_attributes(), 0));
+  mounts.clear();
+  co_await fail_over();
+  const TimePoint start_time = get_time();
+  CO_ASSERT_OK(co_await client->put_file({}, in_root("file"), to_chain("put")));
+  EXPECT_LT(get_time() - start_time, kSessionTimeout / 2);
+}
+
+SIMULATION_TEST_F(RangeLeasing, ChangeWaitsForAPausedMountAcrossTwoFailovers) {
+  CO_ASSERT_OK(co_await start_mounts(0));
+  co_await start_paused_mount("fill", nullptr);
+  for (int index = 0; index < 2; ++index) {
+    co_await sleep_for(2 * kKeepAliveInterval);
+    CO_ASSERT_ASSIGN(const std::string leader_name, co_await cluster.find_leader_name(shard_id));
+    cluster.get_host(leader_name).crash();
+    cluster.start_node(leader_name);
+    CO_ASSERT_OK(co_await cluster.wait_until_ready());
+  }
+  TaskGroup resumption;
+  resumption.spawn(resume_after(kSessionTimeout / 2));
+  CO_ASSERT_OK(co_await client->put_file({}, in_root("file"), to_chain("put")));
+  co_await resumption.join();
+  EXPECT_OK(close_status);
+  EXPECT_TRUE(has_bytes(co_await get_contents(), "put"));
+}
+
+SIMULATION_TEST_F(RangeLeasing, ManyWritesIntoTheRangeOfAPausedMountFailNoSave) {
+  CO_ASSERT_OK(co_await start_mounts(1));
+  Mount& mount = mounts.front();
+  contents.assign(2 * kMaxLayerRangeCount + 1, 'a');
+  co_await start_paused_mount(contents, nullptr);
+  TaskGroup resumption;
+  resumption.spawn(resume_after(kSessionTimeout / 2));
+  for (uint64_t offset = 1; offset < contents.size(); offset += 2) {
+    contents[offset] = 'b';
+    CO_ASSERT_OK(co_await mount.write_bytes(offset, "b"));
+  }
+  CO_ASSERT_OK(co_await mount.close_file());
+  co_await resumption.join();
+  EXPECT_OK(close_status);
+  EXPECT_TRUE(has_bytes(co_await get_contents(), contents));
+}
+
+SIMULATION_TEST_F(RangeLeasing, SaveAfterTheExpiryDoesNotReplaceALaterBufferedWrite) {
+  CO_ASSERT_OK(co_await start_mounts(1));
+  co_await start_paused_mount("fill", nullptr);
+  CO_ASSERT_OK(co_await mounts.front().write_bytes(2, "data"));
+  co_await resume_mount();
+  EXPECT_TRUE(close_status.has_error_code(ErrorCode::kIo));
+  CO_ASSERT_OK(co_await mounts.front().close_file());
+  EXPECT_TRUE(has_bytes(co_await get_contents(), contents.replace(2, 4, "data")));
+}
+
 SIMULATION_TEST_F(RangeLeasing, DataSievingKeepsTheWriteOfAPausedMount) {
   CO_ASSERT_OK(co_await start_mounts(1));
   Mount& mount = mounts.front();
@@ -207,8 +292,11 @@ SIMULATION_TEST_F(RangeLeasing, DataSievingKeepsTheWriteOfAPausedMount) {
   TaskGroup resumption;
   resumption.spawn(resume_after(kSessionTimeout / 2));
   EXPECT_TRUE(has_bytes(co_await mount.read_bytes({0, 2}), "a."));
+  CO_ASSERT_OK(co_await mount.write_bytes(0, "ab"));
+  CO_ASSERT_OK(co_await mount.close_file());
   co_await resumption.join();
   EXPECT_OK(close_status);
+  EXPECT_TRUE(has_bytes(co_await get_contents(), contents.replace(0, 2, "ab")));
 }
 
 SIMULATION_TEST_F(RangeLeasing, SaveAfterTheExpiryFailsIfTheFileHasChanged) {
@@ -216,7 +304,8 @@ SIMULATION_TEST_F(RangeLeasing, SaveAfterTheExpiryFailsIfTheFileHasChanged) {
   co_await start_paused_mount("fill", [](Mount& mount) -> Task<> {
     // It has the new generation in its attributes before it commits.
     co_await mount.refresh_size(mount.file->get_inode_id());
-    EXPECT_FALSE(has_bytes(co_await mount.read_bytes({0, 4}), "fill"));
+    const Result<ByteChain> data = co_await mount.read_bytes({0, 4});
+    if (!data.has_error_code(ErrorCode::kIo)) EXPECT_TRUE(has_bytes(data, "put"));
   });
   if (get_random_index(2) == 0) co_await fail_over();
   CO_ASSERT_OK(co_await client->put_file({}, in_root("file"), to_chain("put")));
