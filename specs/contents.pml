@@ -1,4 +1,4 @@
-/* Content leases (src/meta/lease_table.cc, src/client/namespace/content_leases.cc): a mount with one open file
+/* Content leases (src/meta/leases/content_lease_table.cc, src/client/namespace/content_leases.cc): a mount with one open file
  * whose page the kernel uses without asking, a writer, changes of leader, and expiry of the mount's session.
  * Property: once a save has returned, the kernel has no older page.
  *

@@ -1,4 +1,4 @@
-/* Exclusive leases (src/meta/lease_table_exclusive.cc, src/client/file_writer_create.cc): one directory, a holder
+/* Exclusive leases (src/meta/leases, src/client/file_writer_create.cc): one directory, a holder
  * that defers creates, and another client that looks names up and creates them with O_EXCL. Grants are delayed
  * and lost, and the holder may pause anywhere.
  * Properties: a name keeps the inode that a close or an O_EXCL create has confirmed, and one O_EXCL create of

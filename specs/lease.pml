@@ -1,4 +1,4 @@
-/* Read leases (src/meta/lease_table.cc, src/client/namespace/lease_cache.cc): one holder, one leased value, a
+/* Read leases (src/meta/leases/metadata_lease_table.cc, src/client/namespace/lease_cache.cc): one holder, one leased value, a
  * writer, and changes of leader. Replies are delayed, reordered and lost, and the client may pause anywhere.
  * Property: a cached read is never older than a value that has been revealed.
  *

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "meta/inode.h"
-#include "meta/lease_table.h"
+#include "meta/leases/lease_table.h"
 #include "meta/quota/usage_ledger.h"
 #include "replica/transaction.h"
 

@@ -33,10 +33,7 @@ Shard::Shard(Leadership& leadership, ClusterConnection& connection, const ShardO
       receipts_(cluster_secret),
       audit_log_(leadership) {
   leases_.set_release_hook([this] { intent_locks_->wake_waiters(); });
-  add_session_end_hook([this](Transaction&, SessionId session_id) {
-    leases_.end_range_leases(session_id);
-    leases_.recall_session_content_leases(session_id);
-  });
+  add_session_end_hook([this](Transaction&, SessionId session_id) { leases_.end_session(session_id); });
   quotas_ = std::make_unique<QuotaEnforcer>(*this);
 }
 

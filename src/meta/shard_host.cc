@@ -4,8 +4,8 @@
 
 #include "meta/change_log/replay.h"
 #include "meta/files/restored_deletions.h"
+#include "meta/leases/range_lease_service.h"
 #include "meta/namespace/namespace.h"
-#include "meta/range_lease_service.h"
 #include "meta/session_table.h"
 
 namespace ridge {
@@ -105,7 +105,7 @@ class ShardService final : public LeaderService {
     if (request.action == RangeLeaseAction::kRelease) {
       const SessionTable::Session* session = shard_.get_sessions().find_active(request.header.session_id);
       if (session != nullptr && session->key_id == identity.key_id)
-        shard_.get_leases().release_range_leases(inode_id, session->id, request.open_number);
+        shard_.get_leases().get_ranges().remove_writer(inode_id, session->id, request.open_number);
       co_return LeaseRangeReply{};
     }
     const auto lease = [&](RequestContext& context) -> Result<LeaseRangeReply> {

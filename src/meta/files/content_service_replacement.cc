@@ -4,8 +4,8 @@
 #include "meta/files/content_service.h"
 #include "meta/files/file_edit.h"
 #include "meta/intent_locks.h"
+#include "meta/leases/range_lease_service.h"
 #include "meta/quota/quota_enforcer.h"
-#include "meta/range_lease_service.h"
 
 namespace ridge {
 

@@ -6,7 +6,7 @@
 #include "meta/audit_scope.h"
 #include "meta/files/file_edit.h"
 #include "meta/files/mirror_service.h"
-#include "meta/range_lease_service.h"
+#include "meta/leases/range_lease_service.h"
 
 namespace ridge {
 namespace {

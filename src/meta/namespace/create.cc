@@ -1,9 +1,9 @@
 #include "cluster/map_changes.h"
 #include "meta/audit_scope.h"
+#include "meta/leases/range_lease_service.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
-#include "meta/range_lease_service.h"
 #include "meta/records.h"
 
 namespace ridge {

@@ -86,8 +86,8 @@ InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_loc
     if (!unreported_session_ids_.contains(session_id)) continue;
     record_open(session_id, inode_id, TimePoint::min());
     if (state == OpenState::kWritable)
-      shard_.get_leases().add_earlier_writer(inode_id, session_id,
-                                             shard_.get_sessions().find_active(session_id)->key_id);
+      shard_.get_leases().get_ranges().add_earlier_writer(
+          inode_id, {session_id, shard_.get_sessions().find_active(session_id)->key_id});
   }
   shard_.add_session_end_hook(std::bind_front(&InodeLifetime::retain_orphans, this));
   shard_.get_leases().set_inode_release_hook(
@@ -148,10 +148,11 @@ void InodeLifetime::record_close(const ReportCloseRequest& request) {
 OpenState InodeLifetime::get_open_state(SessionId session_id, InodeId inode_id) const {
   const bool is_open =
       shard_.get_opens().has_open(inode_id, session_id) && !reported_closes_.has_open(inode_id, session_id);
-  const LeaseTable& leases = shard_.get_leases();
+  LeaseTable& leases = shard_.get_leases();
   if (!shard_.is_session_alive(session_id) || (!is_open && !leases.has_lease(session_id, {inode_id})))
     return OpenState::kClosed;
-  return leases.may_have_range_lease(inode_id, session_id) && !RIDGE_IS_BUG_PLANTED("writer-stored-as-reader")
+  return leases.get_ranges().may_have_lease(inode_id, session_id) &&
+                 !RIDGE_IS_BUG_PLANTED("writer-stored-as-reader")
              ? OpenState::kWritable
              : OpenState::kReadOnly;
 }

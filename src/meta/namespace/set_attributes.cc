@@ -1,11 +1,11 @@
 #include "base/simulation_hooks.h"
 #include "meta/audit_scope.h"
 #include "meta/intent_locks.h"
+#include "meta/leases/range_lease_service.h"
 #include "meta/namespace/changes.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
-#include "meta/range_lease_service.h"
 #include "meta/records.h"
 
 namespace ridge {

@@ -1,6 +1,6 @@
 #include <list>
 
-#include "meta/range_lease_table.h"
+#include "meta/leases/range_lease_index.h"
 #include "meta/shard_options.h"
 #include "support/simulated_mount.h"
 #include "unit/client/client_fixture.h"
@@ -396,8 +396,8 @@ constexpr InodeId kFileId{1};
 constexpr SessionId kFirstSession{1};
 constexpr SessionId kSecondSession{2};
 
-TEST(RangeLeaseTable, RecallsAllLeasesOfAFileWhenItIsFull) {
-  RangeLeaseTable table([](SessionId, InodeId) { return 1; });
+TEST(RangeLeaseIndex, RecallsAllLeasesOfAFileWhenItIsFull) {
+  RangeLeaseIndex table([](SessionId, InodeId) { return 1; });
   table.add_writer(kFileId, kFirstSession, 1);
   uint64_t offset = 0;
   for (; offset < kMiB &&
@@ -410,8 +410,8 @@ TEST(RangeLeaseTable, RecallsAllLeasesOfAFileWhenItIsFull) {
   EXPECT_EQ(table.recall_leases(kFileId, kSecondSession, kWholeFile, false), SessionId{});
 }
 
-TEST(RangeLeaseTable, IgnoresTheReleaseOfAnEarlierOpen) {
-  RangeLeaseTable table([](SessionId, InodeId) { return 1; });
+TEST(RangeLeaseIndex, IgnoresTheReleaseOfAnEarlierOpen) {
+  RangeLeaseIndex table([](SessionId, InodeId) { return 1; });
   table.add_writer(kFileId, kFirstSession, 2);
   table.add_writer(kFileId, kSecondSession, 1);
   table.remove_writer(kFileId, kFirstSession, 1);

@@ -1,4 +1,4 @@
-#include "meta/range_lease_table.h"
+#include "meta/leases/range_lease_index.h"
 
 #include <algorithm>
 
@@ -22,13 +22,13 @@ std::vector<InodeId> list_files(const Writers& writers, SessionId session_id) {
 
 }  // namespace
 
-void RangeLeaseTable::add_writer(InodeId inode_id, SessionId session_id, uint64_t open_number) {
+void RangeLeaseIndex::add_writer(InodeId inode_id, SessionId session_id, uint64_t open_number) {
   uint64_t& last_open_number = files_[inode_id].open_numbers[session_id];
   last_open_number = std::max(last_open_number, open_number);
   writers_.insert({session_id, inode_id});
 }
 
-void RangeLeaseTable::remove_writer(InodeId inode_id, SessionId session_id, uint64_t open_number) {
+void RangeLeaseIndex::remove_writer(InodeId inode_id, SessionId session_id, uint64_t open_number) {
   if (!writers_.contains({session_id, inode_id})) return;
   File& file = files_.at(inode_id);
   if (file.open_numbers.at(session_id) > open_number) return;
@@ -40,33 +40,33 @@ void RangeLeaseTable::remove_writer(InodeId inode_id, SessionId session_id, uint
   files_.erase(inode_id);
 }
 
-void RangeLeaseTable::remove_closed_writers(const OpenTable& opens) {
+void RangeLeaseIndex::remove_closed_writers(const OpenTable& opens) {
   std::vector<Writer> closed_writers;
   std::ranges::copy_if(writers_, std::back_inserter(closed_writers),
                        [&](const Writer& writer) { return !opens.has_open(writer.second, writer.first); });
   for (const auto& [session_id, inode_id] : closed_writers) remove_writer(inode_id, session_id);
 }
 
-void RangeLeaseTable::remove_session(SessionId session_id) {
+void RangeLeaseIndex::remove_session(SessionId session_id) {
   for (const InodeId inode_id : list_files(writers_, session_id)) remove_writer(inode_id, session_id);
 }
 
-bool RangeLeaseTable::has_session(SessionId session_id) const {
+bool RangeLeaseIndex::has_session(SessionId session_id) const {
   const auto writer = writers_.lower_bound({session_id, {}});
   return writer != writers_.end() && writer->first == session_id;
 }
 
-bool RangeLeaseTable::has_exclusive_writer(InodeId inode_id) const {
+bool RangeLeaseIndex::has_exclusive_writer(InodeId inode_id) const {
   const auto file = files_.find(inode_id);
   return file != files_.end() && file->second.open_numbers.size() == 1 && file->second.recalls.empty();
 }
 
-bool RangeLeaseTable::has_recalls(InodeId inode_id) const {
+bool RangeLeaseIndex::has_recalls(InodeId inode_id) const {
   const auto file = files_.find(inode_id);
   return file != files_.end() && !file->second.recalls.empty();
 }
 
-SessionId RangeLeaseTable::recall_leases(InodeId inode_id, SessionId session_id, ByteRange range,
+SessionId RangeLeaseIndex::recall_leases(InodeId inode_id, SessionId session_id, ByteRange range,
                                          bool is_for_lease) {
   const auto entry = files_.find(inode_id);
   if (entry == files_.end() || range.empty()) return {};
@@ -101,7 +101,7 @@ SessionId RangeLeaseTable::recall_leases(InodeId inode_id, SessionId session_id,
   return recall == file.recalls.end() ? SessionId{} : recall->session_id;
 }
 
-void RangeLeaseTable::add_lease(InodeId inode_id, SessionId session_id, ByteRange range) {
+void RangeLeaseIndex::add_lease(InodeId inode_id, SessionId session_id, ByteRange range) {
   if (range.empty()) return;
   auto& leases = files_.at(inode_id).leases;
   entry_count_ -= leases.size();
@@ -112,7 +112,7 @@ void RangeLeaseTable::add_lease(InodeId inode_id, SessionId session_id, ByteRang
   entry_count_ += leases.size();
 }
 
-bool RangeLeaseTable::erase_recalls(Writer writer, absl::FunctionRef<bool(InodeId, uint64_t)> should_erase) {
+bool RangeLeaseIndex::erase_recalls(Writer writer, absl::FunctionRef<bool(InodeId, uint64_t)> should_erase) {
   if (!recalled_writers_.contains(writer)) return false;
   std::vector<Recall>& recalls = files_.at(writer.second).recalls;
   const size_t erased_count = std::erase_if(recalls, [&](const Recall& recall) {
@@ -123,7 +123,7 @@ bool RangeLeaseTable::erase_recalls(Writer writer, absl::FunctionRef<bool(InodeI
   return erased_count > 0;
 }
 
-bool RangeLeaseTable::finish_recalls(SessionId session_id,
+bool RangeLeaseIndex::finish_recalls(SessionId session_id,
                                      absl::FunctionRef<bool(InodeId, uint64_t)> is_answered) {
   bool has_finished_any = false;
   for (const InodeId inode_id : list_files(recalled_writers_, session_id))

@@ -15,10 +15,10 @@ namespace ridge {
 // Which mounts have a file open for writing, and where each may have buffered writes (LeaseRangeRequest). It
 // is only in the leader's memory. A recalled lease lasts until its recall is finished or its writer is
 // removed.
-class RangeLeaseTable {
+class RangeLeaseIndex {
  public:
   // `send_recall` returns the sequence number of the recall in the session's stream.
-  explicit RangeLeaseTable(std::function<uint64_t(SessionId, InodeId)> send_recall)
+  explicit RangeLeaseIndex(std::function<uint64_t(SessionId, InodeId)> send_recall)
       : send_recall_(std::move(send_recall)) {}
 
   void add_writer(InodeId inode_id, SessionId session_id, uint64_t open_number);

@@ -1,4 +1,4 @@
-#include "meta/range_lease_service.h"
+#include "meta/leases/range_lease_service.h"
 
 #include "base/simulation_hooks.h"
 #include "meta/intent_locks.h"
@@ -34,9 +34,9 @@ uint64_t get_incarnation(Shard& shard, SessionId session_id) {
 
 Status recall_range_leases(Shard& shard, RequestContext& context, InodeId inode_id, ByteRange range) {
   if (RIDGE_IS_BUG_PLANTED("change-ignores-range-leases")) return {};
-  return wait_for_session(
-      shard, inode_id,
-      shard.get_leases().recall_range_leases(context, inode_id, range, /*is_for_lease=*/false));
+  return wait_for_session(shard, inode_id,
+                          shard.get_leases().get_ranges().recall_leases(inode_id, context.session_id, range,
+                                                                        /*is_for_lease=*/false));
 }
 
 Status check_commit_order(Shard& shard, RequestContext& context, const Inode& inode,
@@ -64,16 +64,17 @@ Status check_commit_order(Shard& shard, RequestContext& context, const Inode& in
 }
 
 Result<LeaseRangeReply> lease_range(Shard& shard, RequestContext& context, const LeaseRangeRequest& request) {
-  LeaseTable& leases = shard.get_leases();
+  RangeLeaseTable& leases = shard.get_leases().get_ranges();
   const InodeId inode_id = request.inode_id;
-  const bool is_writer = leases.add_range_writer(context, inode_id, request.open_number);
+  const bool is_writer =
+      leases.add_writer(inode_id, {context.session_id, context.caller.key_id}, request.open_number);
   const bool is_for_lease = is_writer && request.action != RangeLeaseAction::kRead;
-  const SessionId holder_id = leases.recall_range_leases(context, inode_id, request.range, is_for_lease);
+  const SessionId holder_id = leases.recall_leases(inode_id, context.session_id, request.range, is_for_lease);
   if (request.action != RangeLeaseAction::kReclaim) RIDGE_TRY(wait_for_session(shard, inode_id, holder_id));
   if (!is_writer) return LeaseRangeReply{};
   // If a failover undid an expiry, the leases of that session would be valid again beside this one.
   shard.get_sessions().wait_for_session_ends(context.transaction);
-  if (is_for_lease) leases.add_range_lease(inode_id, context.session_id, request.range);
+  if (is_for_lease) leases.add_lease(inode_id, context.session_id, request.range);
   return LeaseRangeReply{get_incarnation(shard, context.session_id),
                          leases.grant_whole_file(inode_id, context.session_id)};
 }

@@ -1,0 +1,141 @@
+#include "meta/leases/content_lease_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/simulation_hooks.h"
+#include "meta/records.h"
+
+namespace ridge {
+namespace {
+
+struct ContentHolderRecord {
+  Duration wait_period{};
+  bool is_user_key = false;
+};
+
+std::string make_holder_key(HolderKey key) {
+  return make_key(KeyPrefix::kContentLeaseHolder, key.first, key.second);
+}
+
+}  // namespace
+
+TimePoint ContentLeaseTable::Invalidation::get_end_time() const {
+  const bool is_received = holder->acknowledged_sequence >= recall.sequence;
+  return std::min(is_received && is_extensible ? TimePoint::max() : deadline, holder->contents_valid_until);
+}
+
+bool ContentLeaseTable::Invalidation::is_pending() const {
+  return get_time() < get_end_time() && !is_acknowledged();
+}
+
+ContentLeaseTable::ContentLeaseTable(Leadership& leadership, HolderTable& holders, const OpenTable& opens,
+                                     Condition& maintenance_needed)
+    : leadership_(leadership), holders_(holders), opens_(opens), maintenance_needed_(maintenance_needed) {
+  load_holders(*BackgroundTransaction(leadership_));
+}
+
+void ContentLeaseTable::load_holders(Transaction& transaction) {
+  std::vector<std::string> obsolete_keys;
+  const std::string prefix = make_key(KeyPrefix::kContentLeaseHolder);
+  scan_prefix(transaction, prefix, [&](std::string_view suffix, std::string_view value) {
+    // Format version 1 had keys without a value here.
+    if (value.empty()) return obsolete_keys.push_back(make_key(prefix, suffix));
+    const auto session_id = take_key_component<SessionId>(suffix);
+    const HolderKey key{session_id, take_key_component<uint64_t>(suffix)};
+    const auto record = decode_record<ContentHolderRecord>(value);
+    const std::shared_ptr<LeaseHolder> holder = holders_.add_holder(key, record.is_user_key);
+    holder->has_content_leases = holder->is_stored = true;
+    holder->contents_valid_until = get_time() + record.wait_period;
+    // A client that gets a new holder id acts as if kAllFiles had been recalled.
+    holder->unfinished_recalls = {{kAllFiles}};
+    if (!RIDGE_IS_BUG_PLANTED("content-leases-lost-in-failover"))
+      invalidations_[{kAllFiles, key}] = {holder, {kAllFiles}, holder->contents_valid_until};
+  });
+  for (std::string& key : obsolete_keys) transaction.erase(std::move(key));
+}
+
+void ContentLeaseTable::extend_validity(Transaction& transaction, LeaseHolder& holder) {
+  if (!std::exchange(holder.has_content_leases, true))
+    holders_.send_recall(holder, {kAllFiles, LeaseKind::kContents});
+  const Duration wait_period = (kContentValidityPeriodCount + 1) * holders_.get_wait_period();
+  if (std::exchange(holder.is_stored, true)) {
+    // The reply then waits until the record is durable.
+    transaction.get(make_holder_key(holder.get_key()));
+  } else {
+    transaction.put(make_holder_key(holder.get_key()),
+                    encode(ContentHolderRecord{wait_period, holder.is_user_key}));
+    if (holders_.get_holder_count() == 1) maintenance_needed_.notify_all();
+  }
+  holder.contents_valid_until = get_time() + wait_period;
+}
+
+void ContentLeaseTable::erase_stored_holder(Transaction& transaction, LeaseHolder& holder) {
+  if (std::exchange(holder.is_stored, false)) transaction.erase(make_holder_key(holder.get_key()));
+}
+
+void ContentLeaseTable::send_recalls(SessionId session_id, InodeId inode_id) {
+  for (const std::shared_ptr<LeaseHolder>& holder : holders_.list_holders(session_id)) {
+    if (!holder->has_content_leases) continue;
+    RIDGE_RECORD_BRANCH("content lease recalled");
+    holders_.send_recall(*holder, {inode_id, LeaseKind::kContents});
+    // A later renewal does not move the deadline, because the client processes the recall first.
+    // A recall of kAllFiles gets no extension, because it delays all saves on the shard.
+    invalidations_[{inode_id, holder->get_key()}] = {holder,
+                                                     {inode_id, holder->get_recall_sequence()},
+                                                     holder->contents_valid_until,
+                                                     inode_id != kAllFiles};
+  }
+}
+
+void ContentLeaseTable::recall_leases(InodeId inode_id, const RequestHeader* header) {
+  for (const SessionId session_id : opens_.list_sessions(inode_id)) {
+    if (header == nullptr || session_id != header->session_id) send_recalls(session_id, inode_id);
+  }
+  if (header != nullptr && !invalidations_.empty()) invalidated_inode_ids_.push_back(inode_id);
+}
+
+std::vector<ContentLeaseTable::Invalidation> ContentLeaseTable::list_pending_invalidations(
+    InodeId inode_id, SessionId writer_id) const {
+  std::vector<Invalidation> pending;
+  for (const InodeId covered_id : {kAllFiles, inode_id}) {
+    for (auto entry = invalidations_.lower_bound({covered_id, {}});
+         entry != invalidations_.end() && entry->first.first == covered_id; ++entry) {
+      if (entry->second.holder->session_id != writer_id && entry->second.is_pending())
+        pending.push_back(entry->second);
+    }
+  }
+  return pending;
+}
+
+bool ContentLeaseTable::is_invalidation_pending(InodeId inode_id, SessionId writer_id) const {
+  return !list_pending_invalidations(inode_id, writer_id).empty();
+}
+
+Task<> ContentLeaseTable::wait_for_invalidation(InodeId inode_id, SessionId writer_id) {
+  for (const Invalidation& invalidation : list_pending_invalidations(inode_id, writer_id)) {
+    LeaseHolder& holder = *invalidation.holder;
+    const bool should_get_answer = invalidation.deadline - get_time() > holders_.get_wait_period();
+    while (invalidation.is_pending()) co_await holder.changed.wait_until(invalidation.get_end_time());
+    if (!should_get_answer || invalidation.is_acknowledged() || holder.id == 0) continue;
+    RIDGE_RECORD_BRANCH("silent content lease holder waited out");
+    spdlog::warn("shard {} waited until the content lease of session {} on inode {} expired",
+                 leadership_.get_shard_id(), holder.session_id, inode_id);
+  }
+}
+
+ContentLeaseTable::InodeIds ContentLeaseTable::finish_request(bool is_replay) {
+  InodeIds inode_ids = std::exchange(invalidated_inode_ids_, {});
+  if (!is_replay) return inode_ids;
+  // A stored result does not say which inodes it changed.
+  for (const auto& [key, invalidation] : invalidations_) {
+    if (invalidation.is_pending() && (inode_ids.empty() || inode_ids.back() != key.first))
+      inode_ids.push_back(key.first);
+  }
+  return inode_ids;
+}
+
+void ContentLeaseTable::erase_finished_invalidations() {
+  absl::erase_if(invalidations_, [](const auto& entry) { return !entry.second.is_pending(); });
+}
+
+}  // namespace ridge

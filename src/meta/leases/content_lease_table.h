@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include "meta/leases/holder_table.h"
+#include "meta/open_table.h"
+#include "replica/transaction.h"
+
+namespace ridge {
+
+// The leases on what mounts' kernels cache of open files (specs/contents.pml).
+//
+// A holder's content leases cover its session's files in the OpenTable. Such a holder is stored, and the next
+// leader treats all files as covered until the holder has opened its files again.
+class ContentLeaseTable {
+ public:
+  using InodeIds = absl::InlinedVector<InodeId, 1>;
+
+  // Adds the stored holders to `holders`, in a transaction of its own. `maintenance_needed` is notified when
+  // the first holder is stored.
+  ContentLeaseTable(Leadership& leadership, HolderTable& holders, const OpenTable& opens,
+                    Condition& maintenance_needed);
+
+  void extend_validity(Transaction& transaction, LeaseHolder& holder);
+  static void erase_stored_holder(Transaction& transaction, LeaseHolder& holder);
+
+  // Recalls the leases of the sessions other than that of `header`, which is null outside a request.
+  void recall_leases(InodeId inode_id, const RequestHeader* header);
+  // The session's files are about to leave the OpenTable, although it may still have them open.
+  void recall_session_leases(SessionId session_id) { send_recalls(session_id, kAllFiles); }
+  // These two concern the recalled leases of the sessions other than `writer_id`.
+  bool is_invalidation_pending(InodeId inode_id, SessionId writer_id) const;
+  Task<> wait_for_invalidation(InodeId inode_id, SessionId writer_id);
+  // Returns the files whose invalidations the reply to the request waits for.
+  InodeIds finish_request(bool is_replay);
+  void erase_finished_invalidations();
+
+ private:
+  // A recalled lease.
+  struct Invalidation {
+    bool is_acknowledged() const { return holder->has_finished_recall(recall); }
+    bool is_pending() const;
+    TimePoint get_end_time() const;
+
+    std::shared_ptr<LeaseHolder> holder;
+    ContentRecall recall;
+    TimePoint deadline;
+    bool is_extensible = false;  // `deadline` does not apply to a holder that has received the recall.
+  };
+
+  void load_holders(Transaction& transaction);
+  void send_recalls(SessionId session_id, InodeId inode_id);
+  std::vector<Invalidation> list_pending_invalidations(InodeId inode_id, SessionId writer_id) const;
+
+  Leadership& leadership_;
+  HolderTable& holders_;
+  const OpenTable& opens_;
+  Condition& maintenance_needed_;
+  // The last one of each file and holder. Those of kAllFiles apply to every file.
+  absl::btree_map<std::pair<InodeId, HolderKey>, Invalidation> invalidations_;
+  InodeIds invalidated_inode_ids_;  // Of the present request.
+};
+
+}  // namespace ridge
