@@ -52,7 +52,7 @@ void detach_from_terminal(const UniqueDescriptor& log_file) {
 }
 
 Status run_mount_process(const MountOptions& options, std::function<void()> report_ready) {
-  RIDGE_ASSIGN(const auto watchdog, PageWatchdog::start_process());
+  RIDGE_ASSIGN(const auto watchdog, WatchdogProcess::start_process());
   return RealRuntime().run(run_mount(options, *watchdog, std::move(report_ready)));
 }
 

@@ -7,12 +7,12 @@
 #include <string>
 
 #include "base/codec.h"
-#include "fuse/queries.h"
 #include "protocol/namespace_messages.h"
+#include "vfs/queries.h"
 
 namespace ridge {
 
-// Sends the query `name` of fuse/queries.h to the mount of the local `path`. It blocks.
+// Sends the query `name` of vfs/queries.h to the mount of the local `path`. It blocks.
 template <typename Value>
 Result<Value> query_mount(const std::string& path, const std::string& name) {
   std::array<char, kMaxXattrValueSize> buffer;

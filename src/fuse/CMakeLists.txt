@@ -1,6 +1,6 @@
 pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET GLOBAL fuse3)
 
-ridge_add_library(fuse ridge_admin ridge_api ridge_client absl::cleanup PkgConfig::fuse3)
+ridge_add_library(fuse ridge_api ridge_vfs PkgConfig::fuse3)
 target_compile_definitions(ridge_fuse PRIVATE FUSE_USE_VERSION=312)
 
 # mount(8) looks for its helpers in /sbin only.

@@ -1,4 +1,4 @@
-#include "fuse/caller_memory.h"
+// Inspects the arguments that a system call has in its caller's memory.
 
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -14,6 +14,7 @@
 
 #include "base/units.h"
 #include "fuse/isolated_thread.h"
+#include "fuse/proc_inspector.h"
 #include "fuse/system_call.h"
 #include "layout/ranges.h"
 
@@ -259,8 +260,8 @@ Status store_bytes(pid_t thread_id, uint64_t address, std::string_view bytes) {
 
 }  // namespace
 
-Task<AppendFlag> find_append_flag(DirectTransfer transfer, Bytes data, bool is_at_possible_size,
-                                  ThreadPool& threads) {
+Task<AppendFlag> ProcInspector::find_append_flag(DirectTransfer transfer, Bytes data,
+                                                 bool is_at_possible_size) {
   const SystemCall call = co_await read_system_call(transfer.thread_id, kMaxCallerCpuTime);
   if (call.number == SYS_pwritev2) {
     if (const AppendFlag flag = parse_append_flag(call.arguments[5]); flag != AppendFlag::kAppend)
@@ -270,10 +271,10 @@ Task<AppendFlag> find_append_flag(DirectTransfer transfer, Bytes data, bool is_a
       return read_descriptor_info(transfer.thread_id, descriptor).inode_id == transfer.inode_id &&
              is_part_of_append(transfer, data, {0, call.arguments[1], call.arguments[2], true});
     };
-    co_return co_await threads.run(inspect_call) ? AppendFlag::kAppend : AppendFlag::kUnknown;
+    co_return co_await memory_threads_.run(inspect_call) ? AppendFlag::kAppend : AppendFlag::kUnknown;
   }
   if (call.number == SYS_io_uring_enter)
-    co_return co_await threads.run(
+    co_return co_await memory_threads_.run(
         std::bind_front(find_ring_append_flag, transfer, data, is_at_possible_size));
   if ((call.number == kNoSystemCall && !call.is_running) ||
       std::ranges::count(kWriteCallsOf32BitPrograms, call.number) > 0)
@@ -292,17 +293,17 @@ Task<AppendFlag> find_append_flag(DirectTransfer transfer, Bytes data, bool is_a
     }
     return result;
   };
-  co_return co_await threads.run(inspect_operations);
+  co_return co_await memory_threads_.run(inspect_operations);
 }
 
-Task<Status> fill_mapped_buffer(DirectTransfer transfer, ByteChain data, std::vector<InodeId> inode_ids,
-                                ThreadPool& threads) {
+Task<Status> ProcInspector::fill_mapped_buffer(DirectTransfer transfer, ByteChain data,
+                                               std::vector<InodeId> inode_ids) {
   constexpr auto kReadCalls =
       std::to_array<int64_t>({SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2});
   const SystemCall call = co_await read_system_call(transfer.thread_id, kMaxCallerCpuTime);
   if (std::ranges::count(kReadCalls, call.number) == 0) co_return {};
   auto list_mappings = std::bind_front(list_shared_mappings, transfer.thread_id, std::move(inode_ids));
-  const RangeList mappings = co_await threads.run(std::move(list_mappings));
+  const RangeList mappings = co_await memory_threads_.run(std::move(list_mappings));
   if (mappings.empty()) co_return {};
   auto fill_buffer = [transfer, call, mappings, bytes = data.to_string()]() -> Status {
     uint64_t position = 0;
@@ -315,7 +316,7 @@ Task<Status> fill_mapped_buffer(DirectTransfer transfer, ByteChain data, std::ve
     }
     return {};
   };
-  co_return co_await threads.run(std::move(fill_buffer));
+  co_return co_await memory_threads_.run(std::move(fill_buffer));
 }
 
 }  // namespace ridge

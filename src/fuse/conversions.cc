@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t kStatBlockSize = 512;
 // The size of the largest request of the kernel, so that buffered I/O libraries make few calls.
 constexpr blksize_t kPreferredIoSize = kMiB;
+constexpr double kPermanentTimeoutS = 1e9;
 
 timespec to_timespec(WallTime time) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
@@ -49,11 +50,24 @@ struct stat to_stat(const Attributes& attributes) {
   return status;
 }
 
-fuse_entry_param to_entry(const Attributes& attributes) {
-  return {.ino = to_integer(attributes.inode_id),
-          .attr = to_stat(attributes),
-          .attr_timeout = kCacheTimeoutS,
-          .entry_timeout = kCacheTimeoutS};
+fuse_entry_param to_entry(const EntryReply& entry) {
+  const double timeout_s = entry.is_permanent ? kPermanentTimeoutS : 0;
+  return {.ino = entry.node_id,
+          .generation = entry.generation,
+          .attr = to_stat(entry.attributes),
+          .attr_timeout = timeout_s,
+          .entry_timeout = timeout_s};
+}
+
+FileInfo to_file_info(const fuse_file_info& file) { return {file.flags, file.fh, file.lock_owner}; }
+
+fuse_file_info to_fuse_file_info(const FileInfo& info) {
+  fuse_file_info file{};
+  file.fh = info.handle_id;
+  file.keep_cache = info.should_keep_pages;
+  file.noflush = info.should_skip_flush;
+  file.direct_io = info.uses_direct_io;
+  return file;
 }
 
 AttributeChange to_attribute_change(const struct stat& values, int changed_fields) {
@@ -84,6 +98,7 @@ FileLock to_file_lock(const struct flock& lock, uint64_t owner_id) {
 struct flock to_flock(const FileLock& lock) {
   struct flock result{};
   result.l_type = lock.mode == LockMode::kShared ? F_RDLCK : F_WRLCK;
+  if (lock.mode == LockMode::kUnlocked) result.l_type = F_UNLCK;
   result.l_whence = SEEK_SET;
   result.l_start = static_cast<off_t>(lock.begin_offset);
   result.l_len = lock.end_offset == UINT64_MAX ? 0 : static_cast<off_t>(lock.end_offset - lock.begin_offset);

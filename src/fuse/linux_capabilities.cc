@@ -8,6 +8,8 @@
 #include <array>
 #include <fstream>
 
+#include "fuse/proc_inspector.h"
+
 namespace ridge {
 namespace {
 
@@ -34,13 +36,13 @@ std::optional<uint32_t> find_effective_capabilities(pid_t thread_id) {
   return sets[0].effective;
 }
 
-LinuxCapabilities read_linux_capabilities(pid_t thread_id) {
+LinuxCapabilities ProcInspector::read_linux_capabilities(pid_t thread_id) {
   const uint32_t mask = find_effective_capabilities(thread_id).value_or(0) & kFileCapabilityMask;
   if (mask == 0) return {};
   return {mask, read_id_map(thread_id, "uid_map"), read_id_map(thread_id, "gid_map")};
 }
 
-bool lacks_set_id_capability(pid_t thread_id) {
+bool ProcInspector::lacks_set_id_capability(pid_t thread_id) {
   const std::optional<uint32_t> mask = find_effective_capabilities(thread_id);
   return mask && (*mask & CAP_TO_MASK(CAP_FSETID)) == 0;
 }

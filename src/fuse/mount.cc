@@ -11,12 +11,14 @@
 #include <thread>
 
 #include "client/namespace/lock_inheritance.h"
+#include "fuse/fuse_channel.h"
 #include "fuse/host_requirements.h"
 #include "fuse/mount_identity.h"
-#include "fuse/operations.h"
 #include "fuse/private_mount.h"
+#include "fuse/proc_inspector.h"
 #include "fuse/session.h"
 #include "runtime/real/real_runtime.h"
+#include "vfs/operations.h"
 
 namespace ridge {
 namespace {
@@ -28,25 +30,11 @@ constexpr auto kIgnoredOptions = std::to_array<std::string_view>(
 constexpr auto kFuseOptions = std::to_array<std::string_view>(
     {"ro", "rw", "suid", "nosuid", "dev", "nodev", "exec", "noexec", "noatime", "sync", "dirsync"});
 
-// How long the requests that were running at the unmount may take to finish.
-constexpr Duration kDrainTimeout = 5s;
 constexpr Duration kInheritanceTimeout = 2s;
-constexpr Duration kWriteBackTimeout = 60s;
 constexpr size_t kMaxNotificationThreadCount = 64;
 constexpr size_t kMaxRefreshThreadCount = 16;
 // The reply threads, and a few in each pool with their isolated threads.
 constexpr size_t kMinThreadCount = 24;
-
-fuse_lowlevel_ops make_operations() {
-  fuse_lowlevel_ops operations{};
-  add_name_operations(operations);
-  add_attribute_operations(operations);
-  add_directory_operations(operations);
-  add_open_operations(operations);
-  add_file_operations(operations);
-  add_lock_operations(operations);
-  return operations;
-}
 
 // Under SCHED_BATCH a request does not preempt its caller, so the mount handles more requests for each
 // wake-up (journal/172-mount-small-files.md). A refusal costs only that gain.
@@ -73,7 +61,7 @@ Task<> stop_on_signal(Event& stopped) {
   stopped.set();
 }
 
-Task<Status> serve_mount(Client& client, const MountOptions& options, PageWatchdog& watchdog,
+Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogProcess& watchdog,
                          const std::function<void()>& report_ready) {
   RIDGE_CO_TRY(check_thread_limit());
   ThreadPool refresh_threads(kMaxRefreshThreadCount);
@@ -81,23 +69,26 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, PageWatchd
   // A pool that cannot start its first thread runs jobs on the event loop, which these pools' jobs wait for.
   co_await refresh_threads.run([] {});
   co_await notification_threads.run([] {});
-  InodeRefresher refresher(client, refresh_threads, options.mount_point);
+  ProcInspector inspector(notification_threads);
   // The session outlives the context, whose cancelled requests reply through it.
   FuseSession session;
+  FuseChannel channel(session, notification_threads);
+  FuseKernelCache kernel_cache(session, refresh_threads, notification_threads, options.mount_point);
   // The unmount would wait for a reply while another process keeps the connection open.
   const absl::Cleanup stop_watchdog = [&watchdog] { watchdog.stop_process(); };
   MountContext context{.client = client,
-                       .session = session,
-                       .refresher = refresher,
-                       .notification_threads = notification_threads,
+                       .channel = channel,
+                       .kernel_cache = kernel_cache,
+                       .inspector = inspector,
                        .page_watchdog = watchdog};
+  Dispatcher dispatcher(context);
   if (options.uses_directory_aliases) context.directory_nodes.enable_aliases();
   context.defers_creates = options.client.defers_creates;
   Event stopped;
   std::optional<Status> status;
   TaskGroup tasks;
   tasks.spawn(stop_on_signal(stopped));
-  RIDGE_CO_TRY(session.mount(options, make_operations(), context));
+  RIDGE_CO_TRY(session.mount(options, dispatcher, watchdog));
   RIDGE_CO_ASSIGN(const MountIdentity identity, identify_mount(options.mount_point));
   client.get_namespace().set_mount_identity(identity);
   const LockInheritance inheritance(client.get_shard_caller(), identity.location_id,
@@ -106,15 +97,13 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, PageWatchd
   // Later, only changes wait for a shard that has not answered.
   std::ignore =
       co_await client.get_shard_caller().get_lock_fences().wait_for_inherited_holders(kInheritanceTimeout);
-  tasks.spawn(hold_private_mount(context, options.mount_point));
+  tasks.spawn(hold_private_mount(context, session, kernel_cache, notification_threads));
   tasks.spawn(store_result(session.serve(report_ready), status, &stopped));
   co_await stopped.wait();
-  client.get_namespace().stop_lock_confirmations();
   // The mount still reads requests, because a page invalidation can wait for a write-back.
-  co_await with_timeout(kDrainTimeout, context.requests.join());
-  if (!status && !co_await with_timeout(kWriteBackTimeout, context.page_cache.write_back_all_pages()))
-    status = Error{ErrorCode::kTimeout, "the write-back of shared mappings timed out, so stores may be lost"};
-  context.requests.cancel_all();
+  if (const Status stop_status = co_await dispatcher.stop_requests([&status] { return !status; });
+      !stop_status)
+    status = stop_status;
   co_await session.stop_page_invalidations();
   tasks.cancel_all();
   co_return status.value_or(Status());
@@ -169,7 +158,7 @@ Status check_mount_requirements(const MountOptions& options) {
   return check_host_requirements();
 }
 
-Task<Status> run_mount(MountOptions options, PageWatchdog& watchdog, std::function<void()> report_ready) {
+Task<Status> run_mount(MountOptions options, WatchdogProcess& watchdog, std::function<void()> report_ready) {
   ignore_reload_signals();
   disable_wakeup_preemption();
   // A core dump, even with a size limit of 0, stops the event loop and waits for the threads that wait for

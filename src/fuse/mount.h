@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "client/client_options.h"
-#include "fuse/page_watchdog.h"
+#include "fuse/watchdog_process.h"
 
 namespace ridge {
 
@@ -27,11 +27,11 @@ struct MountOptions {
 // Applies a list like the fourth field of /etc/fstab, and the defaults. Set `options.client` first.
 Status apply_mount_options(const std::vector<std::string>& names, MountOptions& options);
 
-// Call it before the process starts its daemon or its PageWatchdog.
+// Call it before the process starts its daemon or its WatchdogProcess.
 Status check_mount_requirements(const MountOptions& options);
 
 // Connects and mounts, calls `report_ready`, and serves the kernel until the file system is unmounted or the
 // process gets SIGTERM or SIGINT. It then commits the buffered writes. It needs a RealRuntime.
-Task<Status> run_mount(MountOptions options, PageWatchdog& watchdog, std::function<void()> report_ready);
+Task<Status> run_mount(MountOptions options, WatchdogProcess& watchdog, std::function<void()> report_ready);
 
 }  // namespace ridge

@@ -81,22 +81,26 @@ Task<> wait_for_unmount(int root) {
   }
 }
 
-Task<> hold_while_used(MountContext& context, UniqueDescriptor root, std::string mount_point) {
+Task<> hold_while_used(MountContext& context, FuseKernelCache& kernel_cache, ThreadPool& threads,
+                       UniqueDescriptor root) {
   // The refresher's threads have their own descriptor tables, and /proc/self names that of the process.
-  context.refresher.set_mount_point(fmt::format("/proc/self/fd/{}", root.get()));
-  const std::promise<void> directory_pin = pin_path(context.refresher.get_directory_path());
+  kernel_cache.set_root_path(fmt::format("/proc/self/fd/{}", root.get()));
+  const std::promise<void> directory_pin =
+      pin_path(kernel_cache.make_absolute_path(context.refresher.get_directory_path()));
   co_await wait_for_unmount(root.get());
   while (context.private_mount.open_count > 0 || context.page_cache.has_open_files())
     co_await sleep_for(kUnmountPollInterval);
-  context.refresher.set_mount_point(std::move(mount_point));
+  kernel_cache.set_root_path(kernel_cache.get_mount_point());
   context.private_mount.is_closed = true;
   // The end of the file system may wait for the loop.
-  context.notification_threads.run_detached([root = std::move(root)]() mutable { root = {}; });
+  threads.run_detached([root = std::move(root)]() mutable { root = {}; });
 }
 
 }  // namespace
 
-Task<> hold_private_mount(MountContext& context, std::string mount_point) {
+Task<> hold_private_mount(MountContext& context, FuseSession& session, FuseKernelCache& kernel_cache,
+                          ThreadPool& threads) {
+  const std::string& mount_point = session.get_mount_point();
   Result<UniqueDescriptor> root = clone_mount(mount_point);
   PrivateMountState& state = context.private_mount;
   if (!root) {
@@ -105,33 +109,14 @@ Task<> hold_private_mount(MountContext& context, std::string mount_point) {
     co_return;
   }
   while (root) {
-    co_await hold_while_used(context, std::move(*root), mount_point);
+    co_await hold_while_used(context, kernel_cache, threads, std::move(*root));
     while (state.open_count == 0) co_await state.changed.wait();
-    root = co_await context.notification_threads.run(
-        std::bind_front(mount_connection, context.session.get_descriptor()));
+    root = co_await threads.run(std::bind_front(mount_connection, session.get_descriptor()));
     state.is_closed = false;
     state.has_failed = !root;
     state.changed.notify_all();
   }
   spdlog::info("cannot mount the detached file system of {} again: {}", mount_point, root.error().message);
-}
-
-Task<Status> wait_for_mount_path(Request& request) {
-  PrivateMountState& state = request.get_context().private_mount;
-  const auto tracking = track_open(request.get_context());
-  state.changed.notify_all();
-  while (state.is_closed) co_await state.changed.wait();
-  co_return check_mount_path(request);
-}
-
-Status check_mount_path(const Request& request) {
-  const MountContext& context = request.get_context();
-  if (!context.private_mount.has_failed || context.session.is_at_mount_point()) return {};
-  return request.log_refusal(
-      fmt::format("the mount was detached from {}, moved or covered, and lacks the privilege to reach "
-                  "itself, so it cannot "
-                  "keep the kernel's file sizes current; mount it again",
-                  context.session.get_mount_point()));
 }
 
 }  // namespace ridge

@@ -13,7 +13,7 @@
 
 #include "fuse/host_requirements.h"
 #include "fuse/isolated_thread.h"
-#include "fuse/mount_context.h"
+#include "fuse/operation_table.h"
 #include "fuse/system_call.h"
 #include "runtime/real/real_runtime.h"
 
@@ -66,7 +66,7 @@ struct FuseSession::Callbacks {
   // libfuse 3.14 omits several flags that `want` has, and lacks others, so they are set in its reply to
   // FUSE_INIT.
   static ssize_t write_reply(int descriptor, iovec* vectors, int count, void* context) {
-    FuseSession& self = static_cast<MountContext*>(context)->session;
+    FuseSession& self = *static_cast<FuseSession*>(context);
     if (self.is_initializing_ && count == 2 && vectors[1].iov_len >= sizeof(fuse_init_out)) {
       auto& reply = *static_cast<fuse_init_out*>(vectors[1].iov_base);
       reply.flags = static_cast<uint32_t>(self.init_flags_);
@@ -96,7 +96,8 @@ FuseSession::~FuseSession() {
   if (session_ != nullptr) fuse_session_destroy(session_);
 }
 
-Status FuseSession::mount(const MountOptions& options, fuse_lowlevel_ops operations, MountContext& context) {
+Status FuseSession::mount(const MountOptions& options, Dispatcher& dispatcher, WatchdogProcess& watchdog) {
+  dispatcher_ = &dispatcher;
   // The kernel opens FIFOs and devices and adds inotify watches without a request, so only it can check
   // those. RenameRaceDetector needs the getattr requests of its checks.
   std::string option_list =
@@ -108,8 +109,9 @@ Status FuseSession::mount(const MountOptions& options, fuse_lowlevel_ops operati
   fuse_args arguments = FUSE_ARGS_INIT(2, words.data());
 
   fuse_set_log_func(log_libfuse_message);
+  fuse_lowlevel_ops operations = make_operation_table();
   operations.init = Callbacks::initialize;
-  session_ = fuse_session_new(&arguments, &operations, sizeof(operations), &context);
+  session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
   fuse_opt_free_args(&arguments);
   is_mounted_ = session_ != nullptr && fuse_session_mount(session_, options.mount_point.c_str()) == 0;
   if (!is_mounted_) {
@@ -120,7 +122,7 @@ Status FuseSession::mount(const MountOptions& options, fuse_lowlevel_ops operati
   }
   mount_point_ = options.mount_point;
   device_id_ = read_device_id(mount_point_);
-  RIDGE_ASSIGN(notification_descriptor_, context.page_watchdog.attach_connection(fuse_session_fd(session_)));
+  RIDGE_ASSIGN(notification_descriptor_, watchdog.attach_connection(fuse_session_fd(session_)));
   if (options.uses_polling) spinner_.emplace(fuse_session_fd(session_));
   const fuse_custom_io io{.writev = Callbacks::write_reply, .read = Callbacks::read_request};
   const int status = fuse_session_custom_io(session_, &io, fuse_session_fd(session_));
@@ -178,7 +180,6 @@ Buffer FuseSession::dispatch_request(const Buffer& buffer, size_t length) {
   const auto& header = *reinterpret_cast<const fuse_in_header*>(buffer.data());
   if (spinner_) spinner_->record_request(header);
   write_streams_.record_transfer(static_cast<pid_t>(header.pid), length);
-  request_node_id_ = header.nodeid;
   if (is_initializing_) {
     const Result<uint64_t> flags = choose_init_flags({buffer.data(), length});
     if (!flags) {

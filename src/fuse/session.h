@@ -6,11 +6,12 @@
 
 #include "fuse/mount.h"
 #include "fuse/request_spinner.h"
-#include "fuse/stream_detector.h"
+#include "layout/ranges.h"
+#include "vfs/stream_detector.h"
 
 namespace ridge {
 
-struct MountContext;
+class Dispatcher;
 
 inline constexpr size_t kMaxWriteSize = kMiB;
 inline constexpr size_t kRequestBufferSize = kMaxWriteSize + 4 * kKiB;
@@ -25,8 +26,7 @@ class FuseSession {
   FuseSession(const FuseSession&) = delete;
   ~FuseSession();
 
-  // `context` is the user data of each request.
-  Status mount(const MountOptions& options, fuse_lowlevel_ops operations, MountContext& context);
+  Status mount(const MountOptions& options, Dispatcher& dispatcher, WatchdogProcess& watchdog);
   // Calls the operations until the file system is unmounted, and `report_ready` after the kernel's first
   // request.
   Task<Status> serve(std::function<void()> report_ready);
@@ -35,8 +35,7 @@ class FuseSession {
   bool is_at_mount_point() const;
   const std::string& get_mount_point() const { return mount_point_; }
   int get_descriptor() const { return fuse_session_fd(session_); }
-  // Returns the node of the request that is being dispatched.
-  fuse_ino_t get_request_node_id() const { return request_node_id_; }
+  Dispatcher& get_dispatcher() const { return *dispatcher_; }
   // Returns `bytes`, which are part of the request that is being dispatched, in memory that outlives it.
   Bytes keep_request_bytes(std::string_view bytes);
 
@@ -63,10 +62,11 @@ class FuseSession {
   Buffer dispatch_request(const Buffer& buffer, size_t length);
 
   fuse_session* session_ = nullptr;
+  Dispatcher* dispatcher_ = nullptr;
   bool is_mounted_ = false;
   std::string mount_point_;
   dev_t device_id_ = 0;
-  int notification_descriptor_ = -1;                                     // The PageWatchdog owns it.
+  int notification_descriptor_ = -1;                                     // The WatchdogProcess owns it.
   std::shared_ptr<char> invalidation_token_ = std::make_shared<char>();  // Each page invalidation shares it.
   std::function<void()> report_ready_;
   std::optional<Status> exit_status_;
@@ -76,7 +76,6 @@ class FuseSession {
   std::optional<RequestSpinner> spinner_;
   bool is_initializing_ = true;
   uint64_t init_flags_ = 0;
-  fuse_ino_t request_node_id_ = 0;
 };
 
 }  // namespace ridge

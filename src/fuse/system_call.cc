@@ -15,6 +15,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "fuse/proc_inspector.h"
 #include "runtime/real/unique_descriptor.h"
 #include "runtime/synchronization.h"
 #include "runtime/task_group.h"
@@ -35,6 +36,17 @@ constexpr int kMaxPollCount = 20'000;
 // The last four are open, creat and openat of 32-bit x86 and Arm programs.
 constexpr std::array<int64_t, 7> kCallsWithUnknownFlags = {
     kNoSystemCall, SYS_openat2, SYS_io_uring_enter, 5, 8, 295, 322};
+
+// The kernel also sends a getattr for the permission check of each directory in a path. None of these calls
+// returns times, and no stat call of a 32-bit program has one of their numbers.
+constexpr auto kCallsWithoutTimes = std::to_array<int64_t>({
+#ifdef SYS_open
+    SYS_open,      SYS_creat,     SYS_access,    SYS_mkdir,      SYS_unlink,     SYS_rename,   SYS_link,
+    SYS_symlink,   SYS_readlink,  SYS_chmod,     SYS_chown,
+#endif
+    SYS_openat,    SYS_openat2,   SYS_faccessat, SYS_faccessat2, SYS_mkdirat,    SYS_mknodat,  SYS_unlinkat,
+    SYS_renameat,  SYS_renameat2, SYS_linkat,    SYS_symlinkat,  SYS_readlinkat, SYS_fchmodat, SYS_fchownat,
+    SYS_utimensat, SYS_truncate,  SYS_getxattr,  SYS_lgetxattr,  SYS_chdir,      SYS_execve});
 
 // The format is that of proc_pid_status(5). A read of /proc/TID/stat would wait for an execve(2).
 std::string read_status(pid_t thread_id) {
@@ -114,7 +126,7 @@ DescriptorInfo read_descriptor_info(pid_t thread_id, uint32_t descriptor) {
   return read_descriptor_info(fmt::format("/proc/{}/fdinfo/{}", thread_id, descriptor));
 }
 
-Task<std::optional<uint64_t>> find_spliced_file_size(pid_t thread_id) {
+Task<std::optional<uint64_t>> ProcInspector::find_spliced_file_size(pid_t thread_id) {
   const SystemCall call = co_await read_system_call(thread_id);
   if (call.number != SYS_sendfile && call.number != SYS_splice && call.number != SYS_copy_file_range)
     co_return std::nullopt;
@@ -126,7 +138,7 @@ Task<std::optional<uint64_t>> find_spliced_file_size(pid_t thread_id) {
   co_return status.stx_size;
 }
 
-Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids) {
+Task<> ProcInspector::wait_for_preempted_threads(std::vector<pid_t> thread_ids) {
   const TimePoint deadline = get_time() + kMaxPreemptionTime;
   std::vector<std::optional<uint64_t>> cpu_times(thread_ids.size());
   std::ranges::transform(thread_ids, cpu_times.begin(), find_cpu_time_if_runnable);
@@ -138,7 +150,7 @@ Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids) {
   }
 }
 
-Task<> wait_for_call_return(pid_t thread_id) {
+Task<> ProcInspector::wait_for_call_return(pid_t thread_id) {
   const TimePoint deadline = get_time() + kCallReturnTimeout;
   std::optional<uint64_t> cpu_time_ns = find_cpu_time(thread_id);
   const uint64_t start_cpu_time_ns = cpu_time_ns.value_or(0);
@@ -152,12 +164,35 @@ Task<> wait_for_call_return(pid_t thread_id) {
   }
 }
 
-Task<bool> is_lookup_retried(pid_t thread_id) {
+Task<bool> ProcInspector::is_descriptor_stat(pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(thread_id);
+  if (call.number != SYS_statx && call.number != SYS_newfstatat) co_return call.number == SYS_fstat;
+  co_return (call.arguments[call.number == SYS_statx ? 2 : 3] & AT_EMPTY_PATH) != 0;
+}
+
+Task<bool> ProcInspector::may_return_times(pid_t thread_id) {
+  co_return std::ranges::count(kCallsWithoutTimes, (co_await read_system_call(thread_id)).number) == 0;
+}
+
+Task<bool> ProcInspector::is_changing_directory(pid_t thread_id) {
+  const int64_t number = (co_await read_system_call(thread_id)).number;
+  co_return number == SYS_chdir || number == SYS_fchdir;
+}
+
+Task<TruncationCall> ProcInspector::inspect_truncation_call(pid_t thread_id) {
+  const int64_t number = (co_await read_system_call(thread_id)).number;
+  if (number == SYS_truncate) co_return TruncationCall::kTruncate;
+  if (number == SYS_ftruncate) co_return TruncationCall::kFtruncate;
+  if (number == SYS_io_submit) co_return TruncationCall::kIoSubmit;
+  co_return number == SYS_io_uring_enter ? TruncationCall::kIoUring : TruncationCall::kUnknown;
+}
+
+Task<bool> ProcInspector::is_lookup_retried(pid_t thread_id) {
   const int64_t number = (co_await read_system_call(thread_id)).number;
   co_return number == SYS_openat || number == SYS_statx || number == SYS_newfstatat || number == SYS_chdir;
 }
 
-Task<CreateCall> inspect_create_call(pid_t thread_id) {
+Task<CreateCall> ProcInspector::inspect_create_call(pid_t thread_id) {
   const SystemCall call = co_await read_system_call(thread_id);
   const auto flags = static_cast<int>(call.arguments[2]);
   if (call.number == SYS_openat && (flags & O_CREAT) != 0) co_return {.open_flags = flags};

@@ -6,13 +6,10 @@
 #include <sys/types.h>
 
 #include <array>
-#include <optional>
 #include <string>
-#include <vector>
 
 #include "protocol/namespace_types.h"
-#include "runtime/real/thread_pool.h"
-#include "runtime/task.h"
+#include "runtime/runtime.h"
 
 namespace ridge {
 
@@ -38,26 +35,5 @@ struct DescriptorInfo {
 };
 DescriptorInfo read_descriptor_info(const std::string& info_path);
 DescriptorInfo read_descriptor_info(pid_t thread_id, uint32_t descriptor);
-
-// Returns the kernel's cached size of the file that the thread reads with sendfile(2) or splice(2). Returns
-// nullopt for a page fault or another call, and if the mount may not inspect the thread.
-Task<std::optional<uint64_t>> find_spliced_file_size(pid_t thread_id);
-
-// Waits, for at most a second, until each thread sleeps or has had CPU time. They need not wait for a reply.
-Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids);
-// For a call that has at most a request left that the mount answers at once. Waits, for at most 10 s, until
-// the thread stays asleep or has had more CPU time than the rest of the call needs.
-Task<> wait_for_call_return(pid_t thread_id);
-
-// True if the thread's system call repeats its path lookup once after ESTALE. False if it is not known to.
-Task<bool> is_lookup_retried(pid_t thread_id);
-
-// A call that may create a regular file. No member is set for any other call.
-struct CreateCall {
-  bool is_mknod = false;
-  bool has_unknown_flags = false;  // Also if the mount may not inspect the thread.
-  std::optional<int> open_flags;
-};
-Task<CreateCall> inspect_create_call(pid_t thread_id);
 
 }  // namespace ridge

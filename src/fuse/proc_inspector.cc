@@ -1,0 +1,71 @@
+#include "fuse/proc_inspector.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+
+#include "cluster/load_reporter.h"
+
+namespace ridge {
+namespace {
+
+constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
+
+std::string read_job_variable(pid_t thread_id) {
+  const std::string prefix = fmt::format("{}=", kJobVariable);
+  std::ifstream environment(fmt::format("/proc/{}/environ", thread_id));
+  for (std::string entry; std::getline(environment, entry, '\0');) {
+    if (entry.starts_with(prefix)) return entry.substr(prefix.size(), kMaxLoadNameLength);
+  }
+  return {};
+}
+
+}  // namespace
+
+// The format is that of proc_pid_status(5).
+std::vector<uint32_t> ProcInspector::read_supplementary_groups(pid_t thread_id) {
+  constexpr std::string_view kPrefix = "Groups:";
+  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
+  for (std::string line; std::getline(status, line);) {
+    if (!line.starts_with(kPrefix)) continue;
+    std::istringstream fields(line.substr(kPrefix.size()));
+    return {std::istream_iterator<uint32_t>(fields), std::istream_iterator<uint32_t>()};
+  }
+  return {};
+}
+
+PendingSignals ProcInspector::read_pending_signals(pid_t thread_id) {
+  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
+  uint64_t pending_mask = 0;
+  uint64_t caught_mask = 0;
+  for (std::string line; std::getline(status, line);) {
+    const auto parse_mask = [&line] { return std::strtoull(line.c_str() + line.find(':') + 1, nullptr, 16); };
+    if (line.starts_with("SigPnd:") || line.starts_with("ShdPnd:")) pending_mask |= parse_mask();
+    if (line.starts_with("SigBlk:") || line.starts_with("SigIgn:")) pending_mask &= ~parse_mask();
+    if (line.starts_with("SigCgt:")) caught_mask = parse_mask();
+  }
+  // The kernel adds SIGKILL for each signal that ends the process, except for those that dump core.
+  uint64_t fatal_mask = 0;
+  for (const int signal_number :
+       {SIGKILL, SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS})
+    fatal_mask |= get_signal_bit(signal_number);
+  uint64_t nonfatal_mask = caught_mask;
+  for (const int signal_number : {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH})
+    nonfatal_mask |= get_signal_bit(signal_number);
+  return {.is_fatal = (pending_mask & ~caught_mask & fatal_mask) != 0,
+          .is_terminating = (pending_mask & ~nonfatal_mask) != 0,
+          .has_sigint = (pending_mask & get_signal_bit(SIGINT)) != 0,
+          .has_handler = (pending_mask & caught_mask) != 0};
+}
+
+Task<std::string> ProcInspector::read_job_id(pid_t thread_id) {
+  return environment_threads_.run(std::bind_front(read_job_variable, thread_id));
+}
+
+bool ProcInspector::has_thread_ended(pid_t thread_id) { return ::getpgid(thread_id) < 0 && errno == ESRCH; }
+
+}  // namespace ridge

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "runtime/real/thread_pool.h"
+#include "vfs/caller_inspector.h"
+
+namespace ridge {
+
+// Inspects callers through /proc and their memory. That memory may be a mapping of this mount, so
+// `memory_threads` access it.
+class ProcInspector final : public CallerInspector {
+ public:
+  explicit ProcInspector(ThreadPool& memory_threads) : memory_threads_(memory_threads) {}
+
+  // system_call.cc
+  Task<bool> is_descriptor_stat(pid_t thread_id) override;
+  Task<bool> may_return_times(pid_t thread_id) override;
+  Task<bool> is_changing_directory(pid_t thread_id) override;
+  Task<bool> is_lookup_retried(pid_t thread_id) override;
+  Task<CreateCall> inspect_create_call(pid_t thread_id) override;
+  Task<TruncationCall> inspect_truncation_call(pid_t thread_id) override;
+  Task<std::optional<uint64_t>> find_spliced_file_size(pid_t thread_id) override;
+  Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids) override;
+  Task<> wait_for_call_return(pid_t thread_id) override;
+
+  // caller_memory.cc
+  Task<AppendFlag> find_append_flag(DirectTransfer transfer, Bytes data, bool is_at_possible_size) override;
+  Task<Status> fill_mapped_buffer(DirectTransfer transfer, ByteChain data,
+                                  std::vector<InodeId> inode_ids) override;
+
+  // linux_capabilities.cc
+  LinuxCapabilities read_linux_capabilities(pid_t thread_id) override;
+  bool lacks_set_id_capability(pid_t thread_id) override;
+
+  std::vector<uint32_t> read_supplementary_groups(pid_t thread_id) override;
+  PendingSignals read_pending_signals(pid_t thread_id) override;
+  Task<std::string> read_job_id(pid_t thread_id) override;
+  bool has_thread_ended(pid_t thread_id) override;
+
+ private:
+  ThreadPool& memory_threads_;
+  // Reading an environment waits for a lock that the process can hold during a request to this mount.
+  ThreadPool environment_threads_{4};
+};
+
+}  // namespace ridge

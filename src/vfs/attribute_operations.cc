@@ -1,0 +1,315 @@
+#include <fcntl.h>
+#include <sys/xattr.h>
+
+#include "admin/usage.h"
+#include "client/namespace/directory_times.h"
+#include "vfs/operations.h"
+#include "vfs/queries.h"
+
+namespace ridge {
+namespace {
+
+bool reply_with_attributes(Request& request, const Attributes& attributes) {
+  request.get_context().refresher.record_reported_size(attributes);
+  request.get_context().special_inodes.update_attributes(attributes);
+  return request.reply(&KernelChannel::send_attributes, attributes);
+}
+
+Task<Result<Attributes>> fetch_saved_attributes(Request& request, InodeId inode_id) {
+  const SpecialInodeTable& special_inodes = request.get_context().special_inodes;
+  const bool follows_lookup = special_inodes.has_recent_lookup(inode_id);
+  Result<InodeReply> result = co_await request.get_namespace().get_inode(request.get_credentials(), inode_id);
+  if (result.has_error_code(ErrorCode::kStaleHandle)) {
+    if (auto attributes = special_inodes.find_attributes(inode_id)) {
+      // The stat of a path takes effect at its lookup, when the inode still had that name.
+      if (!follows_lookup || co_await request.get_inspector().is_descriptor_stat(request.get_thread_id()))
+        attributes->link_count = 0;
+      co_return *attributes;
+    }
+  }
+  RIDGE_CO_ASSIGN(InodeReply reply, std::move(result));
+  if (reply.attributes.partition_count > 0 &&
+      co_await request.get_inspector().may_return_times(request.get_thread_id())) {
+    RIDGE_CO_TRY(co_await merge_partition_times(request.get_client().get_shard_caller(),
+                                                request.get_credentials(), reply.attributes));
+  }
+  co_await request.get_client().wait_for_concurrent_commit(reply.attributes);
+  co_return reply.attributes;
+}
+
+Task<Result<Attributes>> fetch_attributes(Request& request, InodeId inode_id, bool is_inode_locked) {
+  RIDGE_CO_ASSIGN(Attributes result, co_await fetch_saved_attributes(request, inode_id));
+  InodeRefresher& refresher = request.get_context().refresher;
+  if (!is_inode_locked && result.type == FileType::kRegular) {
+    Attributes attributes = result;
+    request.get_client().apply_buffered_writes(attributes);
+    co_await refresher.prepare_stat_reply(inode_id, attributes.size);
+  }
+  if (!refresher.is_refresh_thread(request.get_thread_id()))
+    co_await refresher.wait_for_repeated_refresh(inode_id);
+  request.get_client().apply_buffered_writes(result);
+  co_return result;
+}
+
+// Returns the attributes for the permission checks of a refresh, which must not depend on other shards.
+std::optional<Attributes> make_placeholder_attributes(MountContext& context, InodeId inode_id,
+                                                      pid_t thread_id) {
+  if (inode_id == InodeRefresher::kDirectoryId) return InodeRefresher::get_directory_attributes();
+  if (inode_id == kRootInode ? !context.refresher.is_refresh_thread(thread_id)
+                             : !context.refresher.is_drop_thread(thread_id))
+    return std::nullopt;
+  if (inode_id == kRootInode && context.refresher.get_root_attributes())
+    return context.refresher.get_root_attributes();
+  return context.page_cache.prepare_placeholder_reply(inode_id);
+}
+
+Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_locked) {
+  request.mark_as_repeatable();
+  MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_thread_id();
+  context.rename_races.record_getattr(thread_id);
+  if (is_inode_locked) context.refresher.handle_locked_getattr(thread_id);
+  if (const std::optional<Attributes> placeholder =
+          make_placeholder_attributes(context, inode_id, thread_id)) {
+    request.reply(&KernelChannel::send_attributes, *placeholder);
+    co_return {};
+  }
+  context.page_cache.get_forced_sizes().record_thread_request(inode_id, thread_id);
+  if (is_inode_locked) context.page_cache.get_forced_sizes().record_locked_request(inode_id);
+  const bool is_refresh = context.refresher.is_refresh_thread(thread_id);
+  RIDGE_CO_ASSIGN(const Attributes attributes,
+                  co_await fetch_attributes(request, inode_id, is_inode_locked || is_refresh));
+  // This is the only request of chdir(2). A working directory must get no alias.
+  if (attributes.type == FileType::kDirectory && context.directory_nodes.uses_aliases() &&
+      co_await context.inspector.is_changing_directory(thread_id)) {
+    context.directory_nodes.mark_as_working_directory(request.get_node_id());
+  }
+  if (inode_id == kRootInode) co_await context.refresher.prepare_root_reply(attributes);
+  // lseek(2) returns the kernel's size. The kernel discards this reply if it applies another one first, and
+  // that one may be older.
+  if (is_inode_locked && !is_refresh && context.refresher.find_reported_size(inode_id) != attributes.size)
+    co_await context.refresher.refresh_inode(inode_id);
+  // A mapping or a splice must reach the size that stat(2) has returned.
+  if (!is_inode_locked && !is_refresh && context.page_cache.is_open(inode_id))
+    co_await context.refresher.ensure_kernel_size(inode_id, attributes.size, thread_id);
+  co_await context.page_cache.prepare_attribute_reply(attributes);
+  reply_with_attributes(request, attributes);
+  co_return {};
+}
+
+Task<Result<Attributes>> change_attributes(Request& request, InodeId inode_id,
+                                           const AttributeChange& change) {
+  if (change.size == 0 && !change.is_open_for_writing) {
+    RIDGE_CO_ASSIGN(const std::optional<Attributes> truncated,
+                    co_await truncate_opened_file(request, inode_id));
+    if (truncated) co_return *truncated;
+  }
+  Result<Attributes> attributes =
+      co_await request.get_client().set_attributes(request.get_credentials(), inode_id, change);
+  if (!attributes.has_error_code(ErrorCode::kStaleHandle)) co_return attributes;
+  co_return request.get_context().special_inodes.change_unlinked_inode(inode_id, change);
+}
+
+Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange change) {
+  MountContext& context = request.get_context();
+  // A later write-back of earlier stores would replace the time, and clear the set-id bits.
+  const bool has_set_id_bits = (change.mode.value_or(0) & (S_ISUID | S_ISGID)) != 0;
+  if ((change.modification_time || has_set_id_bits) && !change.size)
+    co_await context.page_cache.write_back_pages(inode_id);
+  const auto tracking = context.page_cache.track_locked_request(inode_id);
+  ForcedSizeTracker::Scope scope(context.page_cache.get_forced_sizes(), inode_id);
+  RIDGE_CO_ASSIGN(const Attributes attributes, co_await change_attributes(request, inode_id, change));
+  if (attributes.type == FileType::kRegular) {
+    co_await reply_with_forced_size(
+        request, scope, change.size ? ForcedReplyKind::kTruncation : ForcedReplyKind::kAttributeChange,
+        attributes, change.size.value_or(0));
+  } else {
+    reply_with_attributes(request, attributes);
+  }
+  co_return {};
+}
+
+// After an asynchronous write past its cached size has failed, the kernel truncates the file to that size,
+// which may lack other clients' saves. Its request equals that of ftruncate(2).
+Task<Result<bool>> may_be_write_rollback(Request& request, InodeId inode_id, uint64_t handle_id,
+                                         uint64_t size) {
+  MountContext& context = request.get_context();
+  if (handle_id == kNoHandleId) co_return false;
+  const bool has_failed_write = std::exchange(context.files.get(handle_id)->has_failed_write, false);
+  const TruncationCall call = co_await context.inspector.inspect_truncation_call(request.get_thread_id());
+  if (call != TruncationCall::kIoUring && (call == TruncationCall::kFtruncate || !has_failed_write))
+    co_return call == TruncationCall::kIoSubmit;
+  RIDGE_CO_ASSIGN(const uint64_t kernel_size, co_await context.refresher.read_kernel_size(inode_id));
+  co_return size == kernel_size;
+}
+
+Task<Status> handle_truncate(Request& request, InodeId inode_id, uint64_t handle_id, AttributeChange change) {
+  MountContext& context = request.get_context();
+  const InodeRefresher::ResizeScope scope(context.refresher, inode_id);
+  const auto tracking = context.page_cache.track_truncation(inode_id);
+  context.refresher.record_resize(inode_id);
+  change.should_clear_set_id_bits =
+      request.is_from_root() && request.get_inspector().lacks_set_id_capability(request.get_thread_id());
+  RIDGE_CO_ASSIGN(const bool may_be_rollback,
+                  co_await may_be_write_rollback(request, inode_id, handle_id, *change.size));
+  if (!may_be_rollback) co_return co_await handle_setattr(request, inode_id, change);
+  ForcedSizeTracker::Scope reply_scope(context.page_cache.get_forced_sizes(), inode_id);
+  RIDGE_CO_ASSIGN(const Attributes attributes,
+                  co_await fetch_attributes(request, inode_id, /*is_inode_locked=*/true));
+  // The kernel ignores the result of a rollback.
+  if (attributes.size != *change.size) {
+    co_return make_error(
+        ErrorCode::kIo,
+        "inode {} has size {}, and is not truncated to its cached size {} after a failed write", inode_id,
+        attributes.size, *change.size);
+  }
+  co_await reply_with_forced_size(request, reply_scope, ForcedReplyKind::kTruncation, attributes,
+                                  *change.size);
+  co_return {};
+}
+
+Task<Status> handle_statfs(Request& request, InodeId inode_id) {
+  const SpaceReport report =
+      co_await measure_space(request.get_client().get_connection(), request.get_credentials(), inode_id);
+  request.reply(&KernelChannel::send_space, report);
+  co_return {};
+}
+
+// `ls -l` and execve(2) ask for ACLs and security labels, which are refused without a round trip.
+Status check_xattr_namespace(std::string_view name) {
+  if (name.starts_with("user.") || name.starts_with("trusted.")) return {};
+  return Error{ErrorCode::kUnsupported, "only the user and trusted namespaces of attributes are supported"};
+}
+
+// A `capacity` of zero asks for the size.
+void reply_with_xattr_bytes(Request& request, std::string_view bytes, size_t capacity) {
+  if (capacity == 0) {
+    request.reply(&KernelChannel::send_xattr_size, bytes.size());
+  } else if (capacity < bytes.size()) {
+    request.reply(&KernelChannel::send_status, ERANGE);
+  } else {
+    request.reply(&KernelChannel::send_bytes, bytes);
+  }
+}
+
+Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string name, size_t capacity) {
+  request.mark_as_repeatable();
+  if (name.starts_with(kQueryPrefix) || name == kLocationQuery) {
+    std::string reply;
+    RIDGE_CO_TRY(co_await request.run_until_interrupted(request.get_context().queries.answer_query(
+        request.get_credentials(), inode_id, std::move(name), reply)));
+    reply_with_xattr_bytes(request, reply, capacity);
+    co_return {};
+  }
+  RIDGE_CO_TRY(check_xattr_namespace(name));
+  RIDGE_CO_ASSIGN(const std::string value, co_await request.get_namespace().get_xattr(
+                                               request.get_credentials(), inode_id, std::move(name)));
+  reply_with_xattr_bytes(request, value, capacity);
+  co_return {};
+}
+
+Task<Status> handle_listxattr(Request& request, InodeId inode_id, size_t capacity) {
+  request.mark_as_repeatable();
+  RIDGE_CO_ASSIGN(const std::vector<std::string> names,
+                  co_await request.get_namespace().list_xattrs(request.get_credentials(), inode_id));
+  std::string list;
+  for (const std::string& name : names) list.append(name).push_back('\0');
+  reply_with_xattr_bytes(request, list, capacity);
+  co_return {};
+}
+
+Task<Status> handle_setxattr(Request& request, InodeId inode_id, std::string name,
+                             std::optional<std::string> value, int flags) {
+  RIDGE_CO_TRY(check_xattr_namespace(name));
+  XattrCondition condition = XattrCondition::kNone;
+  if ((flags & XATTR_CREATE) != 0) condition = XattrCondition::kCreate;
+  if ((flags & XATTR_REPLACE) != 0) condition = XattrCondition::kReplace;
+  co_return co_await request.get_namespace().set_xattr(request.get_credentials(), inode_id, std::move(name),
+                                                       std::move(value), condition);
+}
+
+}  // namespace
+
+Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope, ForcedReplyKind kind,
+                              Attributes attributes, uint64_t requested_size) {
+  MountContext& context = request.get_context();
+  const InodeId inode_id = attributes.inode_id;
+  if (kind != ForcedReplyKind::kTruncation) co_await context.refresher.wait_for_repeated_refresh(inode_id);
+  uint64_t max_size = UINT64_MAX;
+  while (true) {
+    co_await context.page_cache.wait_for_size_increases(inode_id);
+    if (kind != ForcedReplyKind::kLink)
+      max_size = co_await context.page_cache.find_max_setattr_size(inode_id, requested_size, attributes.size);
+    if (kind == ForcedReplyKind::kTruncation) {
+      co_await context.page_cache.prepare_truncation_reply(inode_id, attributes.size);
+    } else {
+      co_await context.page_cache.prepare_forced_size_reply(inode_id, attributes.size);
+    }
+    if (!context.page_cache.is_open(inode_id) || !scope.may_be_outdated(attributes.size)) break;
+    const uint64_t max_known_size = scope.begin_refetch();
+    if (const Result<Attributes> current = co_await fetch_saved_attributes(request, inode_id)) {
+      attributes = *current;
+      context.client.apply_buffered_writes(attributes);
+    } else {
+      // The change has succeeded. A size that is too large discards no page.
+      attributes.size = std::max(attributes.size, max_known_size);
+    }
+  }
+  const bool needs_refresh = attributes.size > max_size;
+  if (needs_refresh) {
+    attributes.size = max_size;
+    context.page_cache.record_possible_sizes(inode_id, {max_size, max_size + 1});
+  }
+  ForcedSizeTracker& tracker = context.page_cache.get_forced_sizes();
+  tracker.add_marker(attributes);
+  bool is_delivered = false;
+  if (kind == ForcedReplyKind::kLink) {
+    context.refresher.record_reported_size(attributes);
+    is_delivered = request.reply(&KernelChannel::send_entry, {attributes});
+  } else {
+    is_delivered = reply_with_attributes(request, attributes);
+  }
+  if (is_delivered)
+    tracker.record_forced_reply(inode_id, attributes.size, request.get_thread_id(), attributes.access_time);
+  if (needs_refresh) context.background_tasks.spawn(context.page_cache.refresh_size(inode_id));
+}
+
+void Dispatcher::start_getattr(const KernelRequest& request, bool has_handle) {
+  // Stream libraries call fstat(2) before their first write.
+  if (const auto attributes = context_.client.find_deferred_attributes(InodeId{request.node_id})) {
+    // Only the reply to the create has given the kernel this inode, so that reply has been applied.
+    context_.page_cache.get_forced_sizes().record_locked_request(InodeId{request.node_id});
+    context_.channel.send_attributes(request.handle, *attributes);
+    return;
+  }
+  // stat(2) names no handle, and lseek(2) does.
+  start_request(request, handle_getattr, to_inode_id(request.node_id), has_handle);
+}
+
+void Dispatcher::start_setattr(const KernelRequest& request, uint64_t handle_id,
+                               const AttributeChange& change) {
+  if (change.size) {
+    start_request(request, handle_truncate, to_inode_id(request.node_id), handle_id, change);
+  } else {
+    start_request(request, handle_setattr, to_inode_id(request.node_id), change);
+  }
+}
+
+void Dispatcher::start_statfs(const KernelRequest& request) {
+  start_unchecked_request(request, handle_statfs, to_inode_id(request.node_id));
+}
+
+void Dispatcher::start_getxattr(const KernelRequest& request, const char* name, size_t capacity) {
+  start_request(request, handle_getxattr, to_inode_id(request.node_id), name, capacity);
+}
+
+void Dispatcher::start_listxattr(const KernelRequest& request, size_t capacity) {
+  start_request(request, handle_listxattr, to_inode_id(request.node_id), capacity);
+}
+
+void Dispatcher::start_setxattr(const KernelRequest& request, const char* name,
+                                std::optional<std::string> value, int flags) {
+  start_request(request, handle_setxattr, to_inode_id(request.node_id), name, std::move(value), flags);
+}
+
+}  // namespace ridge

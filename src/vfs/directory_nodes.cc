@@ -1,0 +1,160 @@
+#include "vfs/directory_nodes.h"
+
+namespace ridge {
+namespace {
+
+// There is no shard 0, so no inode has such an id.
+bool is_directory_node(NodeId node_id) { return get_shard_id(InodeId{node_id}) == ShardId{}; }
+
+}  // namespace
+
+DirectoryNodes::DirectoryNodes() { nodes_[kRootNodeId] = {.inode_id = kRootInode}; }
+
+InodeId DirectoryNodes::get_inode_id(NodeId node_id) const {
+  return is_directory_node(node_id) ? nodes_.at(node_id).inode_id : InodeId{node_id};
+}
+
+NodeId DirectoryNodes::add_reference(const NodeLink& link, InodeId inode_id) {
+  const auto entry = ids_by_inode_and_parent_.find({inode_id, link.parent_id});
+  const NodeId node_id = entry == ids_by_inode_and_parent_.end() || should_replace_node(entry->second)
+                             ? ++last_node_id_
+                             : entry->second;
+  if (entry != ids_by_inode_and_parent_.end() && entry->second != node_id)
+    nodes_.at(entry->second).is_replaced = true;
+  Node& node = nodes_[node_id];
+  // The kernel needs no lock to change a node's name within its parent.
+  if (node.link != link) {
+    remove_from_indexes(node_id);
+    node.inode_id = inode_id;
+    node.link = link;
+    add_to_indexes(node_id);
+  }
+  ++node.reference_count;
+  return node_id;
+}
+
+void DirectoryNodes::remove_references(NodeId node_id, uint64_t count) {
+  if (!is_directory_node(node_id) || node_id == kRootNodeId) return;
+  Node& node = nodes_.at(node_id);
+  node.reference_count -= count;
+  if (node.reference_count > 0) return;
+  remove_from_indexes(node_id);
+  nodes_.erase(node_id);
+}
+
+std::vector<NodeId> DirectoryNodes::remove_link(const NodeLink& link) {
+  std::vector<NodeId> node_ids;
+  for (auto entry = ids_by_link_.lower_bound({link, 0}); entry != ids_by_link_.end() && entry->first == link;
+       ++entry) {
+    node_ids.push_back(entry->second);
+  }
+  for (const NodeId node_id : node_ids) remove_from_indexes(node_id);
+  return node_ids;
+}
+
+void DirectoryNodes::record_rename(const NodeLink& source, const NodeLink& destination) {
+  remove_link(destination);
+  const std::vector<NodeId> node_ids = remove_link(source);
+  // If several directories have had the name, the request does not say which node the kernel has moved.
+  if (node_ids.size() != 1) return;
+  nodes_.at(node_ids.front()).link = destination;
+  finish_move(node_ids.front());
+}
+
+void DirectoryNodes::mark_as_working_directory(NodeId node_id) {
+  for (auto entry = nodes_.find(node_id);
+       entry != nodes_.end() && !std::exchange(entry->second.contains_working_directory, true);) {
+    entry = nodes_.find(entry->second.link.parent_id);
+  }
+}
+
+std::optional<NodeId> DirectoryNodes::find_movable_node(NodeId parent_id, InodeId inode_id) const {
+  if (ids_by_inode_and_parent_.contains({inode_id, parent_id})) return std::nullopt;
+  for (auto entry = ids_by_inode_and_parent_.lower_bound({inode_id, 0});
+       entry != ids_by_inode_and_parent_.end() && entry->first.first == inode_id; ++entry) {
+    const Node& node = nodes_.at(entry->second);
+    if (may_be_ancestor(entry->second, parent_id)) continue;
+    const auto old_parent = nodes_.find(node.link.parent_id);
+    if (old_parent != nodes_.end() && old_parent->second.inode_id != nodes_.at(parent_id).inode_id) {
+      return entry->second;
+    }
+  }
+  return std::nullopt;
+}
+
+void DirectoryNodes::begin_move(NodeId node_id, const NodeLink& destination) {
+  remove_from_indexes(node_id);
+  Node& node = nodes_.at(node_id);
+  node.link = destination;
+  ++node.reference_count;
+}
+
+void DirectoryNodes::finish_move(NodeId node_id) {
+  add_to_indexes(node_id);
+  const Node& node = nodes_.at(node_id);
+  if (node.contains_working_directory) mark_as_working_directory(node.link.parent_id);
+}
+
+void DirectoryNodes::add_requests(NodeId node_id, int count) {
+  if (!uses_aliases_) return;
+  // The kernel may forget the node once the caller of a request is killed.
+  if (const auto entry = nodes_.find(node_id); entry != nodes_.end()) entry->second.request_count += count;
+}
+
+void DirectoryNodes::add_opens(NodeId node_id, int count) {
+  if (const auto entry = nodes_.find(node_id); entry != nodes_.end()) entry->second.open_count += count;
+}
+
+bool DirectoryNodes::pin_replacement(NodeId node_id) {
+  std::vector<InodeId> inode_ids;
+  bool is_replaced = false;
+  for (auto entry = nodes_.find(node_id); entry != nodes_.end() && inode_ids.size() < nodes_.size();
+       entry = nodes_.find(entry->second.link.parent_id)) {
+    inode_ids.push_back(entry->second.inode_id);
+    is_replaced |= entry->second.is_replaced;
+  }
+  if (!is_replaced) return false;
+  for (const InodeId inode_id : inode_ids) pinned_directories_.insert(inode_id, true);
+  return true;
+}
+
+bool DirectoryNodes::should_replace_node(NodeId node_id) const {
+  const Node& node = nodes_.at(node_id);
+  if (node.request_count == 0 || node.open_count > 0 || pinned_directories_.find(node.inode_id) != nullptr ||
+      node.contains_working_directory)
+    return false;
+  NodeLink first_link;
+  first_link.parent_id = node_id;
+  const auto child = ids_by_link_.lower_bound({first_link, 0});
+  return child == ids_by_link_.end() || child->first.parent_id != node_id;
+}
+
+void DirectoryNodes::add_to_indexes(NodeId node_id) {
+  Node& node = nodes_.at(node_id);
+  const std::pair key(node.inode_id, node.link.parent_id);
+  if (const auto entry = ids_by_inode_and_parent_.find(key); entry != ids_by_inode_and_parent_.end()) {
+    remove_from_indexes(entry->second);
+  }
+  ids_by_inode_and_parent_.emplace(key, node_id);
+  ids_by_link_.emplace(node.link, node_id);
+  node.is_indexed = true;
+}
+
+void DirectoryNodes::remove_from_indexes(NodeId node_id) {
+  Node& node = nodes_.at(node_id);
+  if (!std::exchange(node.is_indexed, false)) return;
+  ids_by_inode_and_parent_.erase({node.inode_id, node.link.parent_id});
+  ids_by_link_.erase({node.link, node_id});
+}
+
+bool DirectoryNodes::may_be_ancestor(NodeId ancestor_id, NodeId node_id) const {
+  for (size_t depth = 0; depth < nodes_.size() && node_id != ancestor_id; ++depth) {
+    if (node_id == kRootNodeId) return false;
+    const auto entry = nodes_.find(node_id);
+    if (entry == nodes_.end() || !entry->second.is_indexed) break;
+    node_id = entry->second.link.parent_id;
+  }
+  return true;
+}
+
+}  // namespace ridge

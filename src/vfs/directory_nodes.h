@@ -1,0 +1,106 @@
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "vfs/bounded_cache.h"
+
+namespace ridge {
+
+// The number by which the kernel identifies one of its inodes.
+using NodeId = uint64_t;
+inline constexpr NodeId kRootNodeId = 1;
+
+// A name in the kernel's directory tree.
+struct NodeLink {
+  NodeLink() = default;
+  NodeLink(NodeId parent_node_id, std::string_view name)
+      : parent_id(parent_node_id), name_hash(absl::Hash<std::string_view>()(name)) {}
+  auto operator<=>(const NodeLink&) const = default;
+
+  NodeId parent_id = 0;
+  size_t name_hash = 0;
+};
+
+// Assigns the node ids of directories (journal/260-directory-nodes.md). Any other node id is an inode id.
+//
+// The kernel keeps a directory's node below one parent. If a lookup returns it below another, the kernel
+// tries to move it, and fails with ESTALE or ELOOP if a lock is taken or its tree has the opposite nesting.
+// So a directory gets one node for each parent node, and a directory that another client moved is new to the
+// kernel.
+class DirectoryNodes {
+ public:
+  DirectoryNodes();
+
+  // The kernel must have a reference to `node_id`.
+  InodeId get_inode_id(NodeId node_id) const;
+  size_t get_node_count() const { return nodes_.size(); }
+
+  // Returns the node for a reply that names the directory as `link`. Each call adds one reference.
+  NodeId add_reference(const NodeLink& link, InodeId inode_id);
+  void remove_references(NodeId node_id, uint64_t count);
+  // Call it when the kernel has taken the reply to a rename, which moves the node itself.
+  void record_rename(const NodeLink& source, const NodeLink& destination);
+  // Call it when `link` is removed or is not a directory. Returns the nodes that had that name.
+  std::vector<NodeId> remove_link(const NodeLink& link);
+
+  // From now on add_reference() replaces a node that has requests, unless it has subdirectories, is open or
+  // is a working directory.
+  void enable_aliases() { uses_aliases_ = true; }
+  bool uses_aliases() const { return uses_aliases_; }
+  // The kernel keeps the flocks of a directory in its node, so all opens must share one node.
+  void add_opens(NodeId node_id, int count);
+  // Returns true if the node or an ancestor was replaced. The directories of its path then keep their nodes.
+  bool pin_replacement(NodeId node_id);
+  // Counts a request that may hold the kernel's lock of the node, until the result is destroyed.
+  [[nodiscard]] auto track_request(NodeId node_id) {
+    add_requests(node_id, 1);
+    return absl::Cleanup([this, node_id] { add_requests(node_id, -1); });
+  }
+  // Marks the node and its ancestors as parts of a working directory's path.
+  void mark_as_working_directory(NodeId node_id);
+
+  // getcwd(2) and ".." follow another client's rename only if the kernel does move the node.
+
+  // Returns a node that the kernel has below another directory and may move below `parent_id`.
+  std::optional<NodeId> find_movable_node(NodeId parent_id, InodeId inode_id) const;
+  // Adds one reference. The node's parent is unknown, and no other reply names the node, until finish_move().
+  void begin_move(NodeId node_id, const NodeLink& destination);
+  void finish_move(NodeId node_id);
+
+ private:
+  struct Node {
+    InodeId inode_id{};
+    NodeLink link;
+    uint64_t reference_count = 0;
+    int request_count = 0;
+    int open_count = 0;
+    bool is_replaced = false;
+    // True if the kernel has the node below `link.parent_id`, and the node is in both indexes.
+    bool is_indexed = false;
+    bool contains_working_directory = false;
+  };
+
+  void add_requests(NodeId node_id, int count);
+  bool should_replace_node(NodeId node_id) const;
+  void add_to_indexes(NodeId node_id);
+  void remove_from_indexes(NodeId node_id);
+  bool may_be_ancestor(NodeId ancestor_id, NodeId node_id) const;
+
+  absl::flat_hash_map<NodeId, Node> nodes_;
+  absl::btree_map<std::pair<InodeId, NodeId>, NodeId> ids_by_inode_and_parent_;
+  absl::btree_set<std::pair<NodeLink, NodeId>> ids_by_link_;
+  // By inode, because the kernel forgets the first replacement of a node at once and looks up another.
+  BoundedCache<InodeId, bool> pinned_directories_;
+  NodeId last_node_id_ = kRootNodeId;
+  bool uses_aliases_ = false;
+};
+
+}  // namespace ridge

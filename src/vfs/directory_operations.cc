@@ -1,0 +1,138 @@
+#include <algorithm>
+
+#include "vfs/operations.h"
+
+namespace ridge {
+namespace {
+
+// Offsets 0 and 1 are "." and "..". Any other is a DirectoryCursor plus this value.
+constexpr off_t kFirstEntryOffset = 2;
+
+// Packs directory entries for the kernel.
+class EntryBuffer {
+ public:
+  EntryBuffer(KernelChannel& channel, size_t capacity) : channel_(channel), bytes_(capacity) {}
+
+  // Returns false if the entry does not fit.
+  bool add_entry(const std::string& name, InodeId inode_id, FileType type, off_t next_offset) {
+    const size_t free_size = bytes_.size() - size_;
+    const size_t entry_size = channel_.encode_directory_entry({bytes_.data() + size_, free_size}, name,
+                                                              inode_id, type, next_offset);
+    if (entry_size <= free_size) size_ += entry_size;
+    return entry_size <= free_size;
+  }
+
+  std::string_view get_bytes() const { return {bytes_.data(), size_}; }
+
+ private:
+  KernelChannel& channel_;
+  Buffer bytes_;
+  size_t size_ = 0;
+};
+
+// Returns the entries from `cursor` on. The result is empty only at the end of the directory.
+Task<Result<std::span<const DirectoryEntry>>> read_entries(NamespaceClient& names, DirectoryHandle& handle,
+                                                           DirectoryCursor cursor) {
+  while (cursor < kEndCursor) {
+    if (!handle.page || cursor < handle.page_cursor || cursor >= handle.page->next_cursor) {
+      RIDGE_CO_ASSIGN(handle.page,
+                      co_await names.read_directory(handle.credentials, handle.inode_id, cursor, false));
+      handle.page_cursor = cursor;
+    }
+    const std::vector<DirectoryEntry>& entries = handle.page->entries;
+    const auto first = std::ranges::upper_bound(entries, cursor, {}, &DirectoryEntry::next_cursor);
+    if (first != entries.end()) co_return std::span<const DirectoryEntry>(first, entries.end());
+    cursor = handle.page->next_cursor;
+  }
+  co_return std::span<const DirectoryEntry>();
+}
+
+Task<Status> handle_opendir(Request& request, InodeId inode_id, FileInfo file) {
+  request.mark_as_repeatable();
+  MountContext& context = request.get_context();
+  const NodeId node_id = request.get_node_id();
+  // ESTALE repeats the lookup. A path such as "." leads to the same node again, and must still be opened.
+  const NodeId* refused_node_id = context.refused_node_ids.find(request.get_thread_id());
+  if ((refused_node_id == nullptr || *refused_node_id != node_id) &&
+      context.directory_nodes.pin_replacement(node_id)) {
+    context.refused_node_ids.insert(request.get_thread_id(), node_id);
+    co_return make_error(ErrorCode::kStaleHandle, "directory {} has a newer node than {}", inode_id, node_id);
+  }
+  context.directory_nodes.add_opens(node_id, 1);
+  absl::Cleanup remove_open = [&] { context.directory_nodes.add_opens(node_id, -1); };
+  Credentials credentials = request.get_credentials();
+  RIDGE_CO_ASSIGN(const InodeReply reply,
+                  co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kReadAccess}));
+  credentials.is_prechecked = true;
+  auto& directories = request.get_context().directories;
+  file.handle_id = directories.add(
+      std::make_shared<DirectoryHandle>(std::move(credentials), inode_id, reply.attributes.parent_id));
+  if (request.reply(&KernelChannel::send_opened_file, file)) {
+    std::move(remove_open).Cancel();
+  } else {
+    directories.remove(file.handle_id);
+  }
+  co_return {};
+}
+
+Task<Status> handle_readdir(Request& request, uint64_t handle_id, size_t capacity, off_t offset) {
+  request.mark_as_repeatable();
+  const std::shared_ptr<DirectoryHandle> handle = request.get_context().directories.get(handle_id);
+  LookupPrefetcher& prefetcher = request.get_context().prefetcher;
+  // rewinddir(3) must see the present contents.
+  if (offset == 0) {
+    handle->page.reset();
+    prefetcher.forget_directory(handle->inode_id);
+  }
+  const DirectoryCursor cursor = std::max(offset, kFirstEntryOffset) - kFirstEntryOffset;
+  const auto entries = co_await read_entries(request.get_namespace(), *handle, cursor);
+  // A directory that was removed is empty.
+  if (entries.has_error_code(ErrorCode::kStaleHandle))
+    co_return Error{ErrorCode::kNotFound, entries.error().message};
+  RIDGE_CO_TRY(entries);
+
+  EntryBuffer buffer(request.get_context().channel, capacity);
+  if (offset < 1) buffer.add_entry(".", handle->inode_id, FileType::kDirectory, 1);
+  if (offset < 2) buffer.add_entry("..", handle->parent_id, FileType::kDirectory, kFirstEntryOffset);
+  for (const DirectoryEntry& entry : *entries) {
+    const off_t next_offset = static_cast<off_t>(entry.next_cursor) + kFirstEntryOffset;
+    if (!buffer.add_entry(entry.name, entry.inode_id, entry.type, next_offset)) break;
+    prefetcher.add_entry(handle->inode_id, entry);
+  }
+  request.reply(&KernelChannel::send_bytes, buffer.get_bytes());
+  co_return {};
+}
+
+// Each change of a name other than a deferred create is durable when it returns.
+Task<Status> handle_fsyncdir(Request& request, InodeId inode_id) {
+  request.mark_as_repeatable();
+  co_await request.get_namespace().get_leases().get_deferred_creates().finish_directory(inode_id);
+  co_return {};
+}
+
+Task<Status> handle_releasedir(Request& request, uint64_t handle_id) {
+  request.get_context().directories.remove(handle_id);
+  request.get_context().directory_nodes.add_opens(request.get_node_id(), -1);
+  co_return {};
+}
+
+}  // namespace
+
+void Dispatcher::start_opendir(const KernelRequest& request) {
+  start_request(request, handle_opendir, to_inode_id(request.node_id), FileInfo());
+}
+
+void Dispatcher::start_readdir(const KernelRequest& request, uint64_t handle_id, size_t capacity,
+                               off_t offset) {
+  start_request(request, handle_readdir, handle_id, capacity, offset);
+}
+
+void Dispatcher::start_fsyncdir(const KernelRequest& request) {
+  start_request(request, handle_fsyncdir, to_inode_id(request.node_id));
+}
+
+void Dispatcher::start_releasedir(const KernelRequest& request, uint64_t handle_id) {
+  start_unchecked_request(request, handle_releasedir, handle_id);
+}
+
+}  // namespace ridge

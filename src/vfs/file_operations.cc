@@ -1,0 +1,509 @@
+#include <linux/falloc.h>
+
+#include "vfs/mount_path.h"
+#include "vfs/operations.h"
+
+namespace ridge {
+namespace {
+
+constexpr uint64_t kMaxCopySize = 8 * kMiB;
+// The messages of a larger file cost little beside its bytes.
+constexpr uint64_t kMaxBatchedFileSize = 256 * kKiB;
+// Below the session timeout, which a check of the fences restarts.
+constexpr Duration kFenceValidityPeriod = 20s;
+constexpr Duration kInodeLockTimeout = 10s;
+
+std::shared_ptr<FileHandle> get_handle(const Request& request, uint64_t handle_id) {
+  return request.get_context().files.get(handle_id);
+}
+
+RangeLeases& get_range_leases(const Request& request) {
+  return request.get_context().page_cache.get_range_leases();
+}
+
+// The reply must follow PageCache::read_pages() without a suspension, so the check of the fences precedes it.
+Task<Result<ByteChain>> read_fenced_pages(Request& request, OpenFile& file, ByteRange range,
+                                          bool is_spliced) {
+  MountContext& context = request.get_context();
+  ShardCaller& caller = context.client.get_shard_caller();
+  const LockFences& fences = caller.get_lock_fences();
+  // The holder's mapping of a locked file shows the pages that any user reads.
+  const auto user_id =
+      fences.get_holder_id(file.get_inode_id()) == 0 ? std::optional(request.get_user_id()) : std::nullopt;
+  while (true) {
+    const TimePoint deadline = get_time() + kFenceValidityPeriod;
+    RIDGE_CO_TRY(co_await caller.check_fences(user_id));
+    Result<ByteChain> data =
+        co_await context.page_cache.read_pages(file, range, request.get_thread_id(), is_spliced);
+    if (!data || !fences.has_fences() || get_time() < deadline) co_return data;
+  }
+}
+
+Task<Status> handle_read(Request& request, FileInfo info, uint64_t offset, size_t size) {
+  request.mark_as_repeatable();
+  const auto handle = get_handle(request, info.handle_id);
+  bool is_spliced = false;
+  // Only direct reads have a lock owner.
+  if (info.lock_owner_id == 0) {
+    request.mark_as_page_fault();
+    is_spliced =
+        (co_await request.get_inspector().find_spliced_file_size(request.get_thread_id())).has_value();
+    if (is_spliced) request.mark_as_repeatable();
+  } else {
+    request.mark_as_direct_read();
+    RIDGE_CO_TRY(co_await get_range_leases(request).wait_for_other_writes(handle->leased_inode_id,
+                                                                          {offset, offset + size}));
+  }
+  auto read = info.lock_owner_id != 0
+                  ? handle->file.read(offset, size)
+                  : read_fenced_pages(request, handle->file, {offset, offset + size}, is_spliced);
+  RIDGE_CO_ASSIGN(ByteChain data, co_await read);
+  // The kernel pads a short page with zeros up to its size of the file.
+  if (info.lock_owner_id == 0 && data.size() < size) RIDGE_CO_TRY(check_mount_path(request));
+  MountContext& context = request.get_context();
+  if (ShardCaller& caller = context.client.get_shard_caller();
+      info.lock_owner_id != 0 && caller.get_lock_fences().has_fences())
+    RIDGE_CO_TRY(co_await caller.check_fences(request.get_user_id()));
+  if (offset == 0) context.file_read_times.insert(request.get_thread_id(), get_time());
+  if (const auto& mapped_ids = context.page_cache.get_mapped_inode_ids();
+      info.lock_owner_id != 0 && !mapped_ids.empty() && request.ignore_interrupts()) {
+    if (!data.empty()) {
+      auto fill = context.inspector.fill_mapped_buffer(
+          {request.get_thread_id(), handle->leased_inode_id, offset, data.size()}, data,
+          std::vector(mapped_ids.begin(), mapped_ids.end()));
+      RIDGE_CO_TRY(co_await fill);
+    }
+    // The kernel locks the pages of the buffer for an empty reply too.
+    co_await request.reply_on_helper_thread(std::move(data));
+    co_return {};
+  }
+  co_await request.reply_with_data(std::move(data), /*may_suspend=*/info.lock_owner_id != 0);
+  co_return {};
+}
+
+Task<Status> prepare_change(Request& request, OpenFile& file) {
+  // The save checks them too, but its failure discards the file's other buffered writes.
+  if (ShardCaller& caller = request.get_client().get_shard_caller(); caller.get_lock_fences().has_fences())
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(caller.check_fences()));
+  co_return co_await clear_set_id_bits(request, file);
+}
+
+// The kernel raises its size to `end_offset`.
+Task<> prepare_write_reply(Request& request, const FileHandle& handle, uint64_t end_offset) {
+  co_await request.get_context().page_cache.prepare_size_reply(
+      handle.leased_inode_id, std::max(end_offset, handle.file.get_cached_attributes().size));
+  request.get_context().refresher.record_write_reply(handle.leased_inode_id, end_offset,
+                                                     request.get_thread_id());
+}
+
+// A call that reports a failed save returns only when the discarded bytes are no longer readable.
+Task<Status> report_save(Request& request, const FileHandle& handle, Task<Status> save) {
+  const Status status = co_await save;
+  if (!status) co_await request.get_context().page_cache.wait_for_discarded_pages(handle.leased_inode_id);
+  co_return status;
+}
+
+// A drop of the pages waits for this request, so it must not wait for one.
+Task<Status> handle_write_back(Request& request, uint64_t handle_id, uint64_t offset, Bytes data) {
+  const auto handle = get_handle(request, handle_id);
+  const size_t size = data.size();
+  request.count_written_bytes(size);
+  RIDGE_CO_TRY(co_await request.get_context().page_cache.write_pages(handle->file, offset, std::move(data)));
+  request.reply(&KernelChannel::send_written_size, size);
+  co_return {};
+}
+
+enum class WriteKind : uint8_t {
+  kAtOffset,
+  kAppend,
+  kAtPossibleSize,  // Without O_APPEND, and at an offset that the kernel can have chosen for RWF_APPEND.
+};
+
+Task<Result<uint64_t>> fetch_size(Client& client, InodeId inode_id) {
+  std::optional<Attributes> attributes = client.find_deferred_attributes(inode_id);
+  if (!attributes) {
+    RIDGE_CO_ASSIGN(InodeReply reply, co_await client.get_namespace().get_inode({}, inode_id));
+    co_await client.wait_for_concurrent_commit(reply.attributes);
+    attributes = reply.attributes;
+  }
+  client.apply_buffered_writes(*attributes);
+  co_return attributes->size;
+}
+
+Task<Status> buffer_bytes(const Request& request, FileHandle& handle, WriteKind kind, uint64_t offset,
+                          Bytes data) {
+  RangeLeases& leases = get_range_leases(request);
+  const InodeId inode_id = handle.leased_inode_id;
+  // For an append the kernel's offset is only the size that this host saw last.
+  if (kind == WriteKind::kAppend) return leases.append_bytes(inode_id, handle.file, std::move(data));
+  if (kind == WriteKind::kAtOffset) return leases.write_bytes(inode_id, handle.file, offset, std::move(data));
+  return leases.write_at_end(
+      inode_id, handle.file, offset, std::move(data),
+      std::bind_front(fetch_size, std::ref(request.get_client()), handle.file.get_inode_id()));
+}
+
+Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, WriteKind kind, uint64_t offset,
+                         Bytes data) {
+  MountContext& context = request.get_context();
+  const InodeId inode_id = handle.leased_inode_id;
+  const ByteRange range{offset, offset + data.size()};
+  const bool is_append = kind == WriteKind::kAppend;
+  auto change = request.run_until_abandoned(buffer_bytes(request, handle, kind, offset, data));
+  const uint64_t old_size = handle.file.get_cached_attributes().size;
+  const ByteRange changed_range = is_append ? ByteRange{old_size, old_size + data.size()} : range;
+  RIDGE_CO_TRY(
+      co_await context.page_cache.run_extensible_write(inode_id, changed_range, old_size, std::move(change)));
+  // The kernel sends no fsync on a file with direct I/O. It sets O_DSYNC, also for RWF_DSYNC and `-o sync`.
+  // A program that ignores the result of close(2) gets EDQUOT and ENOSPC only from here.
+  if ((flags & O_DSYNC) != 0 || handle.file.is_save_likely_to_fail(range.size()))
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(handle.file.sync()));
+  // A refresh may have finished between the kernel's choice of `offset` and the append.
+  const bool is_offset_old = is_append && handle.file.get_cached_attributes().size != range.end;
+  co_await prepare_write_reply(request, handle, range.end);
+  if (is_offset_old) co_await context.refresher.refresh_inode(inode_id);
+  co_await context.refresher.wait_for_repeated_refresh(inode_id);
+  co_return {};
+}
+
+// A write at the end of the file needs no flags. One over other bytes is refused without them: a repeated
+// append then starts at the new size, and a repeated overwrite at no possible size.
+Task<Status> write_at_possible_size(Request& request, FileHandle& handle, int flags, DirectTransfer transfer,
+                                    Bytes data) {
+  MountContext& context = request.get_context();
+  const uint64_t offset = transfer.offset;
+  const auto write = [&](WriteKind kind) { return write_bytes(request, handle, flags, kind, offset, data); };
+  const auto is_not_at_end = [&](const Status& status) {
+    return status.has_error_code(ErrorCode::kInterrupted) && !request.is_abandoned();
+  };
+  // The only writer asks the shard for the size once. That costs more than the flags of a file's only write.
+  // Unlike an append, a write to two chunks can take two commits.
+  if (offset > 0 && offset == handle.file.get_cached_attributes().size &&
+      offset % kChunkSize + data.size() <= kChunkSize &&
+      get_range_leases(request).has_whole_file(transfer.inode_id)) {
+    const Status status = co_await write(WriteKind::kAtPossibleSize);
+    if (!is_not_at_end(status)) co_return status;
+  }
+  const AppendFlag flag =
+      co_await context.inspector.find_append_flag(transfer, data, /*is_at_possible_size=*/true);
+  if (flag != AppendFlag::kUnknown)
+    co_return co_await write(flag == AppendFlag::kAppend ? WriteKind::kAppend : WriteKind::kAtOffset);
+
+  if (handle.file.has_unleased_changes()) co_await handle.file.flush();
+  const Status status = co_await write(WriteKind::kAtPossibleSize);
+  if (!is_not_at_end(status)) co_return status;
+  // A size from before a truncation stays possible, so an error would repeat. Such a write replaces no bytes.
+  if (handle.file.get_cached_attributes().size < offset) co_return co_await write(WriteKind::kAtOffset);
+  // Without these two, the repeated write would fail too.
+  RIDGE_CO_TRY(check_mount_path(request));
+  RIDGE_CO_TRY(co_await fetch_size(request.get_client(), handle.file.get_inode_id()));
+  co_await context.page_cache.refresh_size(transfer.inode_id);
+  co_return status;
+}
+
+Task<bool> wait_for_event(std::shared_ptr<Event> event) {
+  co_await event->wait();
+  co_return true;
+}
+
+// An append holds the inode's lock until its reply. Returns true if another call gets that lock first, or
+// another write arrives. Neither can happen during a synchronous write.
+Task<bool> is_inode_unlocked(InodeRefresher& refresher, InodeId inode_id, std::shared_ptr<Event> next_write) {
+  std::optional<bool> result;
+  Event finished;
+  TaskGroup probes;
+  probes.spawn(store_result(wait_for_event(std::move(next_write)), result, &finished));
+  if (!result) probes.spawn(store_result(refresher.wait_for_inode_lock(inode_id), result, &finished));
+  co_await finished.wait_until(get_time() + kInodeLockTimeout);
+  co_return result.value_or(false);
+}
+
+Task<WriteKind> classify_write(MountContext& context, DirectTransfer transfer, Bytes data, int open_flags) {
+  // The write of a killed caller fails in the kernel before its handler has ended.
+  const bool is_at_possible_size =
+      context.page_cache.record_write_request(transfer.inode_id,
+                                              {transfer.offset, transfer.offset + transfer.size}) ||
+      context.abandoned_node_ids.contains(to_integer(transfer.inode_id));
+  if ((open_flags & O_APPEND) == 0)
+    co_return is_at_possible_size ? WriteKind::kAtPossibleSize : WriteKind::kAtOffset;
+  const auto next_write =
+      is_at_possible_size ? nullptr : context.page_cache.get_next_write_event(transfer.inode_id);
+  const AppendFlag flag =
+      co_await context.inspector.find_append_flag(transfer, std::move(data), is_at_possible_size);
+  if (flag == AppendFlag::kNoAppend) co_return WriteKind::kAtOffset;
+  if (is_at_possible_size) co_return WriteKind::kAppend;
+  // The submitter of an asynchronous overwrite does not wait, so its flags may be missed or another call's.
+  const Result<uint64_t> kernel_size = co_await context.refresher.read_kernel_size(transfer.inode_id);
+  if (!kernel_size || *kernel_size <= transfer.offset) co_return WriteKind::kAppend;
+  const bool is_unlocked = co_await is_inode_unlocked(context.refresher, transfer.inode_id, next_write);
+  co_return is_unlocked ? WriteKind::kAtOffset : WriteKind::kAppend;
+}
+
+Task<Status> handle_write(Request& request, FileInfo info, uint64_t offset, Bytes data) {
+  const auto handle = get_handle(request, info.handle_id);
+  const DirectTransfer transfer{request.get_thread_id(), handle->leased_inode_id, offset, data.size()};
+  record_handle_use(request.get_context(), *handle, info.handle_id);
+  const auto tracking = request.get_context().page_cache.track_locked_request(transfer.inode_id);
+  // A failed write does not raise the kernel's size.
+  uint64_t min_kernel_size = 0;
+  absl::Cleanup restore_sizes = [&] {
+    request.get_context().page_cache.record_possible_sizes(transfer.inode_id,
+                                                           {min_kernel_size, offset + transfer.size + 1});
+  };
+  // The inspections of concurrent writes overlap, and the writes then run in the order of their requests.
+  std::optional<WriteKind> kind;
+  TaskGroup inspection;
+  inspection.spawn(store_result(classify_write(request.get_context(), transfer, data, info.flags), kind));
+  const Semaphore::Permit permit = co_await handle->write_mutex.acquire();
+  const bool had_failed_write = std::exchange(handle->has_failed_write, true);
+  co_await inspection.join();
+  Status status = co_await prepare_change(request, handle->file);
+  const size_t size = data.size();
+  if (status) {
+    if (offset + size > kMaxBatchedFileSize && handle->save_batcher != nullptr)
+      std::exchange(handle->save_batcher, nullptr)->remove_thread(request.get_thread_id());
+    request.count_written_bytes(size);
+    // HDF5 reads the size before it takes its flock, and initializes the file again if that size was zero.
+    if (handle->file.get_cached_attributes().size == 0 &&
+        request.get_context().locks.has_exclusive_flock(handle->file.get_inode_id(), info.handle_id))
+      info.flags |= O_DSYNC;
+    auto write = kind == WriteKind::kAtPossibleSize
+                     ? write_at_possible_size(request, *handle, info.flags, transfer, std::move(data))
+                     : write_bytes(request, *handle, info.flags, *kind, offset, std::move(data));
+    status = co_await report_save(request, *handle, std::move(write));
+  }
+  if (!status) {
+    const Result<uint64_t> kernel_size =
+        co_await request.get_context().refresher.read_kernel_size(transfer.inode_id);
+    // An extending write holds the inode's lock until its reply, so no append has chosen an earlier size.
+    if (kernel_size && !request.is_abandoned()) min_kernel_size = std::min(*kernel_size, offset + size);
+    if (kernel_size && !request.is_abandoned() && *kernel_size > offset + size) {
+      std::move(restore_sizes).Cancel();
+      request.get_context().page_cache.record_failed_overwrite(transfer.inode_id, offset + size);
+    }
+    co_return status;
+  }
+  handle->has_failed_write = had_failed_write;
+  if (request.reply(&KernelChannel::send_written_size, size)) std::move(restore_sizes).Cancel();
+  co_return {};
+}
+
+bool has_partial_page(ByteRange range, uint64_t file_size) {
+  const uint64_t page_size = ::getpagesize();
+  return range.begin % page_size != 0 || (range.end % page_size != 0 && range.end < file_size);
+}
+
+// Without this operation the kernel would copy from its page cache, which may hold old bytes.
+Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_offset,
+                         uint64_t destination_id, uint64_t destination_offset, size_t size) {
+  const auto source_handle = get_handle(request, source_id);
+  const auto destination_handle = get_handle(request, destination_id);
+  request.get_context().page_cache.get_forced_sizes().record_locked_request(
+      destination_handle->leased_inode_id);
+  const auto tracking =
+      request.get_context().page_cache.track_locked_request(destination_handle->leased_inode_id);
+  const InodeRefresher::ResizeScope scope(request.get_context().refresher,
+                                          destination_handle->file.get_inode_id());
+  request.get_context().refresher.record_resize(destination_handle->file.get_inode_id());
+  RIDGE_CO_TRY(co_await prepare_change(request, destination_handle->file));
+  size = std::min(size, kMaxCopySize);
+  RIDGE_CO_TRY(co_await get_range_leases(request).wait_for_other_writes(
+      source_handle->leased_inode_id, {source_offset, source_offset + size}));
+  RIDGE_CO_ASSIGN(ByteChain data, co_await source_handle->file.read(source_offset, size + 1));
+  if (data.size() > size) {
+    // The kernel limits a copy to its size of the file, which is old if this mount was cut off meanwhile.
+    InodeRefresher& refresher = request.get_context().refresher;
+    const InodeId inode_id = source_handle->file.get_inode_id();
+    if (refresher.find_reported_size(inode_id).value_or(0) <= source_offset + size) {
+      co_await refresher.refresh_inode(inode_id);
+    }
+    data = data.slice(0, size);
+  }
+  PageCache& page_cache = request.get_context().page_cache;
+  const ByteRange range{destination_offset, destination_offset + data.size()};
+  if (!data.empty() && has_partial_page(range, destination_handle->file.get_cached_attributes().size)) {
+    // After a copy the kernel discards whole pages, with the stores to their other bytes. After this error it
+    // reads the source's pages and sends writes instead.
+    co_await page_cache.drop_outdated_pages(source_handle->leased_inode_id);
+    co_return Error{ErrorCode::kUnsupported, "the destination range starts or ends inside a page"};
+  }
+  if (!data.empty()) {
+    auto change = page_cache.run_write(
+        destination_handle->leased_inode_id, range,
+        request.run_until_abandoned(get_range_leases(request).write_bytes(
+            destination_handle->leased_inode_id, destination_handle->file, destination_offset, data)));
+    RIDGE_CO_TRY(co_await report_save(request, *destination_handle, std::move(change)));
+  }
+  if (destination_handle->is_synchronous || destination_handle->file.is_save_likely_to_fail(data.size())) {
+    auto save = request.run_until_abandoned(destination_handle->file.sync());
+    RIDGE_CO_TRY(co_await report_save(request, *destination_handle, std::move(save)));
+  }
+  co_await prepare_write_reply(request, *destination_handle, destination_offset + data.size());
+  page_cache.record_possible_sizes(destination_handle->leased_inode_id, {range.end, range.end + 1});
+  if (request.reply(&KernelChannel::send_written_size, data.size()) && !data.empty())
+    page_cache.record_minimum_size(destination_handle->leased_inode_id, range.end);
+  co_return {};
+}
+
+Task<> save_in_batch(const Request& request, FileHandle& handle) {
+  co_await std::exchange(handle.save_batcher, nullptr)->wait_for_batch(request.get_thread_id());
+  co_await handle.file.flush();
+  handle.next_batcher->expect_thread(request.get_thread_id());
+}
+
+Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
+  request.mark_as_repeatable();
+  const SyncCall sync_call{SyncKind::kSync};
+  const auto handle = get_handle(request, handle_id);
+  const auto tracking = request.get_context().page_cache.track_locked_request(handle->leased_inode_id);
+  if (handle->save_batcher != nullptr) co_await save_in_batch(request, *handle);
+  const Status status =
+      co_await report_save(request, *handle, request.run_until_abandoned(handle->file.sync(sync_call)));
+  if (!status && !request.is_abandoned()) handle->file.accept_discarded_stores();
+  co_return status;
+}
+
+// The result may reach nobody, as at an exit, so it does not count as the report of a failed save. Nothing
+// waits for the RELEASE, so the flag is set here.
+Task<Status> save_on_close(OpenFile& file, SyncCall call) {
+  co_await file.flush_or_flag();
+  co_return co_await file.sync_without_report(call);
+}
+
+// Each close of a descriptor waits for this request, but only close(2) gets its result.
+Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_id) {
+  if (handle_id == kNoHandleId) co_return {};
+  const SyncCall sync_call{SyncKind::kClose};
+  const auto handle = get_handle(request, handle_id);
+  record_handle_use(request.get_context(), *handle, handle_id);
+  request.get_context().page_cache.get_forced_sizes().record_thread_request(handle->leased_inode_id,
+                                                                            request.get_thread_id());
+  // A refresh keeps the mount busy, which would fail an unmount after the close.
+  co_await handle->initial_refresh.join();
+  if (handle->save_batcher != nullptr) co_await save_in_batch(request, *handle);
+  Status sync_status;
+  // The kernel has just written the dirty pages back, through a writable handle.
+  if (handle->file.is_writable() ||
+      request.get_context().page_cache.has_written_pages(handle->leased_inode_id))
+    sync_status = co_await report_save(request, *handle, save_on_close(handle->file, sync_call));
+  request.mark_as_lock_change(/*is_lock_wait=*/false);
+  const Status unlock_status = co_await release_posix_locks(request.get_context(), *handle, owner_id);
+  if (request.get_context().locks.has_other_holder(handle->file.get_inode_id(), handle_id, owner_id))
+    co_await announce_close(request, *handle);
+  co_return sync_status ? unlock_status : sync_status;
+}
+
+// Follows the last close(2) or munmap(2), which does not wait for it.
+Task<Status> handle_release(Request& request, uint64_t handle_id) {
+  if (handle_id == kNoHandleId) co_return {};
+  const auto handle = unregister_file(request.get_context(), handle_id);
+  request.reply(&KernelChannel::send_status, 0);
+  handle->file.stop_reporting();
+  co_await release_handle_locks(request.get_context(), *handle, handle_id);
+  co_return co_await handle->file.close();
+}
+
+// Blobs are immutable, so space is checked, but cannot be reserved for later writes.
+Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, ByteRange range) {
+  if ((mode & ~(FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0) {
+    co_return make_error(ErrorCode::kUnsupported, "fallocate mode {:#x} is not supported", mode);
+  }
+  const auto handle = get_handle(request, handle_id);
+  const auto tracking = request.get_context().page_cache.track_locked_request(handle->leased_inode_id);
+  const Credentials credentials = request.get_credentials();
+  if ((mode & FALLOC_FL_PUNCH_HOLE) == 0)
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(handle->file.check_space(range)));
+  const InodeRefresher::ResizeScope scope(request.get_context().refresher, handle->file.get_inode_id());
+  request.get_context().refresher.record_resize(handle->file.get_inode_id());
+  RIDGE_CO_TRY(co_await prepare_change(request, handle->file));
+  if ((mode & ~FALLOC_FL_KEEP_SIZE) != 0) {
+    RIDGE_CO_TRY(co_await request.get_context().page_cache.run_punch(
+        handle->leased_inode_id, range, request.run_until_abandoned(handle->file.punch_hole(range))));
+  }
+  if ((mode & FALLOC_FL_KEEP_SIZE) != 0) co_return {};
+  RIDGE_CO_TRY(co_await request.get_client().set_attributes(
+      credentials, handle->file.get_inode_id(),
+      {.size = range.end, .is_open_for_writing = true, .is_extension_only = true}));
+  // Without the caller's lock of the inode, a later truncation could precede the new size.
+  if (request.ignore_interrupts())
+    co_await request.get_context().page_cache.prepare_fallocate_reply(handle->leased_inode_id, range.end);
+  request.get_context().page_cache.record_minimum_size(handle->leased_inode_id, range.end);
+  co_return {};
+}
+
+Task<Status> handle_lseek(Request& request, uint64_t handle_id, uint64_t offset, SeekTarget target) {
+  request.mark_as_repeatable();
+  const auto handle = get_handle(request, handle_id);
+  co_await request.get_context().page_cache.write_back_pages(handle->file.get_inode_id());
+  RIDGE_CO_ASSIGN(const std::optional<uint64_t> found_offset, co_await handle->file.seek(offset, target));
+  if (found_offset) {
+    request.reply(&KernelChannel::send_offset, *found_offset);
+  } else {
+    request.reply(&KernelChannel::send_status, ENXIO);
+  }
+  co_return {};
+}
+
+}  // namespace
+
+// The commit clears the bits that this mount does not know of.
+Task<Status> clear_set_id_bits(Request& request, OpenFile& file) {
+  if (request.is_from_root() && ((file.get_cached_attributes().mode & (S_ISUID | S_ISGID)) == 0 ||
+                                 !request.get_inspector().lacks_set_id_capability(request.get_thread_id())))
+    co_return {};
+  const Credentials credentials = request.get_credentials();
+  file.set_writer_credentials(credentials);
+  const Attributes attributes = file.get_cached_attributes();
+  if ((attributes.mode & (S_ISUID | S_ISGID)) == 0) co_return {};
+  if (remove_set_id_bits(attributes.mode, credentials.is_group_member(attributes.group_id)) ==
+      attributes.mode)
+    co_return {};
+  RIDGE_CO_TRY(co_await request.get_client().set_attributes(
+      credentials, attributes.inode_id, {.is_open_for_writing = true, .should_clear_set_id_bits = true}));
+  co_return {};
+}
+
+void Dispatcher::start_read(const KernelRequest& request, const FileInfo& info, uint64_t offset,
+                            size_t size) {
+  start_request(request, handle_read, info, offset, size);
+}
+
+void Dispatcher::start_write(const KernelRequest& request, const FileInfo& info, uint64_t offset,
+                             Bytes data) {
+  start_request(request, handle_write, info, offset, std::move(data));
+}
+
+void Dispatcher::start_write_back(const KernelRequest& request, uint64_t handle_id, uint64_t offset,
+                                  Bytes data) {
+  start_unchecked_request(request, handle_write_back, handle_id, offset, std::move(data));
+}
+
+void Dispatcher::start_copy(const KernelRequest& request, uint64_t source_id, uint64_t source_offset,
+                            uint64_t destination_id, uint64_t destination_offset, size_t size) {
+  start_request(request, handle_copy, source_id, source_offset, destination_id, destination_offset, size);
+}
+
+void Dispatcher::start_fsync(const KernelRequest& request, uint64_t handle_id) {
+  start_request(request, handle_fsync, handle_id);
+}
+
+void Dispatcher::start_flush(const KernelRequest& request, const FileInfo& info) {
+  start_unchecked_request(request, handle_flush, info.handle_id, info.lock_owner_id);
+}
+
+void Dispatcher::start_release(const KernelRequest& request, const FileInfo& info) {
+  if (info.handle_id == kNoHandleId)
+    context_.refresher.handle_refresh_release(InodeId{request.node_id}, info.flags);
+  start_unchecked_request(request, handle_release, info.handle_id);
+}
+
+void Dispatcher::start_fallocate(const KernelRequest& request, uint64_t handle_id, int mode,
+                                 ByteRange range) {
+  start_request(request, handle_fallocate, handle_id, mode, range);
+}
+
+void Dispatcher::start_lseek(const KernelRequest& request, uint64_t handle_id, uint64_t offset,
+                             SeekTarget target) {
+  start_request(request, handle_lseek, handle_id, offset, target);
+}
+
+}  // namespace ridge

@@ -1,0 +1,35 @@
+#include "vfs/load_recorder.h"
+
+namespace ridge {
+namespace {
+
+// The thread may call execve(2) with another environment, and its id may be used again.
+constexpr Duration kCallerLifetime = 2s;
+constexpr size_t kMaxPendingReadCount = 1024;
+
+}  // namespace
+
+std::shared_ptr<LoadRecorder::Caller> LoadRecorder::identify_caller(pid_t thread_id, uint32_t user_id) {
+  const std::shared_ptr<Caller>* cached = callers_.find(thread_id);
+  if (cached != nullptr && (*cached)->owner.user_id == user_id && get_time() < (*cached)->expiry_time)
+    return *cached;
+  auto caller = std::make_shared<Caller>(LoadOwner{user_id}, get_time() + kCallerLifetime);
+  callers_.insert(thread_id, caller);
+  tasks_.spawn(find_job(thread_id, caller));
+  return caller;
+}
+
+Task<> LoadRecorder::find_job(pid_t thread_id, std::shared_ptr<Caller> caller) {
+  if (tasks_.size() <= kMaxPendingReadCount)
+    caller->owner.job_id = co_await inspector_.read_job_id(thread_id);
+  record_load(*caller, *std::exchange(caller->early_load, std::nullopt));
+}
+
+void LoadRecorder::record_load(Caller& caller, const Load& load) {
+  if (caller.early_load)
+    *caller.early_load += load;
+  else
+    reporter_.add_load(caller.owner, load);
+}
+
+}  // namespace ridge

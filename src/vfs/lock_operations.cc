@@ -1,0 +1,207 @@
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "vfs/operations.h"
+
+namespace ridge {
+namespace {
+
+// close(2) and munmap(2) return before the kernel tells the mount to release the locks of an open file
+// description. The RELEASE usually arrives within this time.
+constexpr Duration kReleaseDelay = 50ms;
+constexpr Duration kLockCheckTimeout = 2s;
+
+// The next owner must read what this one wrote, and no change of a killed process may follow that owner's.
+Task<Status> finish_guarded_changes(MountContext& context, OpenFile& file) {
+  for (const auto changes = context.abandoned_changes; const auto& finished : changes)
+    co_await finished->wait();
+  co_await save_all_changes(context);
+  co_return co_await file.sync_without_report();
+}
+
+// The lock is released even if the save fails.
+Task<Status> save_and_unlock(MountContext& context, OpenFile& file, FileLock lock) {
+  const bool is_held = context.locks.get_held_mode(file.get_inode_id(), lock) != LockMode::kUnlocked;
+  auto save = is_held ? finish_guarded_changes(context, file) : file.sync_without_report();
+  const Status save_status = co_await save;
+  RIDGE_CO_TRY(co_await context.locks.unlock_range(file.get_inode_id(), lock));
+  co_return save_status;
+}
+
+Task<> unlock_in_background(LockTable& locks, InodeId inode_id, FileLock lock) {
+  std::ignore = co_await locks.unlock_range(inode_id, lock);
+}
+
+// Returns the file's failed save instead of the error `status`, if there is one and the caller is waiting.
+Task<Status> report_save_failure(const Request& request, OpenFile& file, Status status) {
+  if (!status) co_await request.get_context().page_cache.wait_for_discarded_pages(file.get_inode_id());
+  if (!status && !request.is_abandoned()) RIDGE_CO_TRY(file.report_failure());
+  co_return status;
+}
+
+Task<Status> prepare_lock(Request& request, OpenFile& file, FileLock lock) {
+  MountContext& context = request.get_context();
+  const InodeId inode_id = co_await context.client.finish_create(file.get_inode_id());
+  co_await wait_for_lock_releases(context, inode_id);
+  // The loss of the lock would discard these earlier writes too.
+  if (!context.client.get_shard_caller().get_lock_fences().has_fences())
+    co_await with_timeout(kLockCheckTimeout, context.client.flush_all_files());
+  // The kernel can reuse the owner id of a killed process, whose late unlock would release this lock.
+  while (context.abandoned_node_ids.contains(request.get_node_id()) && !request.is_abandoned())
+    co_await context.unlock_finished.wait();
+  if (lock.mode != LockMode::kShared || context.locks.get_held_mode(inode_id, lock) != LockMode::kExclusive)
+    co_return {};
+  // A downgrade admits readers. It cannot be undone, so only a fatal signal ends it.
+  request.mark_as_lock_change(/*is_lock_wait=*/false);
+  co_return co_await report_save_failure(request, file, co_await finish_guarded_changes(context, file));
+}
+
+Task<> end_close_announcement(MountContext& context, InodeId inode_id, pid_t thread_id) {
+  co_await sleep_for(kReleaseDelay / 2);
+  co_await context.inspector.wait_for_preempted_threads({thread_id});
+  co_await sleep_for(kReleaseDelay / 2);
+  co_await wait_for_lock_releases(context, inode_id);
+  context.closing_inode_ids.erase(context.closing_inode_ids.find(inode_id));
+  if (!context.closing_inode_ids.contains(inode_id))
+    co_await context.client.get_namespace().announce_close(inode_id, /*is_finished=*/true);
+}
+
+Task<Status> store_conflict(NamespaceClient& names, InodeId inode_id, FileLock lock,
+                            std::optional<FileLock>& conflict) {
+  RIDGE_CO_ASSIGN(conflict, co_await names.test_lock(make_lock_credentials(), inode_id, lock));
+  co_return {};
+}
+
+// Programs infer from a shared lock that its holder is alive: SQLite and LMDB then skip their recovery. A
+// killed mount's locks last until its session expires, so this can take that long.
+Task<Result<std::optional<FileLock>>> find_conflict(Request& request, InodeId inode_id, FileLock lock) {
+  request.mark_as_repeatable();
+  std::optional<FileLock> conflict;
+  RIDGE_CO_TRY(co_await request.run_until_abandoned(
+      store_conflict(request.get_namespace(), inode_id, lock, conflict)));
+  co_return conflict;
+}
+
+// HDF5 uses the size from before its non-blocking flock. A request that was refused at first must therefore
+// not succeed after the holder has resized the file.
+Task<Status> undo_flock_after_resize(const Request& request, InodeId inode_id, FileLock lock,
+                                     uint64_t initial_size) {
+  MountContext& context = request.get_context();
+  const auto reply = co_await context.client.get_namespace().get_inode(make_lock_credentials(), inode_id);
+  Status status = Error{ErrorCode::kWouldBlock, "the file was locked when the request began"};
+  if (reply) {
+    Attributes attributes = reply->attributes;
+    context.client.apply_buffered_writes(attributes);
+    if (attributes.size == initial_size && !request.is_abandoned()) co_return {};
+  } else {
+    status = reply.error();
+  }
+  RIDGE_CO_ASSIGN(const bool is_undone, co_await context.locks.undo_flock(inode_id, lock));
+  co_return is_undone ? status : Status();
+}
+
+Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, bool should_wait) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<FileHandle> handle = context.files.get(handle_id);
+  OpenFile& file = handle->file;
+  request.mark_as_lock_change(should_wait && lock.mode != LockMode::kUnlocked);
+  if (lock.mode == LockMode::kUnlocked) {
+    co_return co_await report_save_failure(request, file, co_await save_and_unlock(context, file, lock));
+  }
+  const uint64_t initial_size = file.get_cached_attributes().size;
+  RIDGE_CO_TRY(co_await prepare_lock(request, file, lock));
+  for (bool is_retry = false;; is_retry = true) {
+    const Status status =
+        co_await context.locks.try_lock(file.get_inode_id(), handle_id, lock, request.get_user_id(),
+                                        [&request] { return request.is_abandoned(); });
+    if (status && is_retry && !should_wait && lock.kind == LockKind::kFlock)
+      co_return co_await undo_flock_after_resize(request, file.get_inode_id(), lock, initial_size);
+    if (!status.has_error_code(ErrorCode::kWouldBlock)) co_return status;
+    if (should_wait) {
+      RIDGE_CO_TRY(co_await request.run_until_interrupted(
+          request.get_namespace().wait_for_lock(make_lock_credentials(), file.get_inode_id(), lock)));
+    } else if (lock.kind == LockKind::kFlock && !is_retry) {
+      co_await sleep_for(kReleaseDelay);
+    } else if (lock.mode == LockMode::kExclusive && !request.is_abandoned()) {
+      RIDGE_CO_ASSIGN(const std::optional<FileLock> conflict,
+                      co_await find_conflict(request, file.get_inode_id(), lock));
+      if (conflict) co_return status;
+      request.mark_as_lock_change(/*is_lock_wait=*/false);
+    } else {
+      co_return status;
+    }
+  }
+}
+
+Task<Status> handle_getlk(Request& request, InodeId inode_id, FileLock lock) {
+  RIDGE_CO_ASSIGN(const std::optional<FileLock> conflict, co_await find_conflict(request, inode_id, lock));
+  lock.mode = LockMode::kUnlocked;
+  request.reply(&KernelChannel::send_lock, conflict.value_or(lock));
+  co_return {};
+}
+
+}  // namespace
+
+Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id) {
+  while (context.unlocking_inode_ids.contains(inode_id)) co_await context.unlock_finished.wait();
+}
+
+// Any process of the mount may act for a lock's holder, on any file.
+Task<> save_all_changes(MountContext& context) {
+  TaskGroup write_backs;
+  for (const auto inode_ids = context.page_cache.get_mapped_inode_ids(); const InodeId inode_id : inode_ids)
+    write_backs.spawn(context.page_cache.write_back_pages(inode_id));
+  co_await write_backs.join();
+  co_await context.client.flush_all_files();
+}
+
+Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id) {
+  const FileLock lock{.owner_id = owner_id};
+  const InodeId inode_id = handle.file.get_inode_id();
+  if (!context.locks.has_owner(inode_id, lock)) co_return {};
+  if (context.locks.get_held_mode(inode_id, lock) == LockMode::kUnlocked) {
+    context.background_tasks.spawn(unlock_in_background(context.locks, inode_id, lock));
+    co_return {};
+  }
+  co_return co_await save_and_unlock(context, handle.file, lock);
+}
+
+Task<> announce_close(const Request& request, FileHandle& handle) {
+  MountContext& context = request.get_context();
+  const InodeId inode_id = handle.file.get_inode_id();
+  co_await context.client.flush_all_files();
+  const auto status =
+      co_await with_timeout(kLockCheckTimeout, context.client.get_shard_caller().check_fences());
+  handle.may_have_lost_lock = status && status->has_error_code(ErrorCode::kIo);
+  context.closing_inode_ids.insert(inode_id);
+  co_await request.get_namespace().announce_close(inode_id, /*is_finished=*/false);
+  context.background_tasks.spawn(end_close_announcement(context, inode_id, request.get_thread_id()));
+}
+
+Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t handle_id) {
+  const InodeId inode_id = handle.file.get_inode_id();
+  if (!context.locks.has_handle(inode_id, handle_id)) co_return;
+  context.unlocking_inode_ids.insert(inode_id);
+  const bool may_end_fence = handle.may_have_lost_lock;
+  context.lost_lock_release_count += may_end_fence ? 1 : 0;
+  const absl::Cleanup finish_unlock = [&] {
+    context.lost_lock_release_count -= may_end_fence ? 1 : 0;
+    context.unlocking_inode_ids.erase(context.unlocking_inode_ids.find(inode_id));
+    context.unlock_finished.notify_all();
+  };
+  // A failed save flags the file.
+  std::ignore = co_await finish_guarded_changes(context, handle.file);
+  const Status status = co_await context.locks.unlock_handle(inode_id, handle_id);
+  if (!status) spdlog::warn("the unlock of inode {} failed: {}", inode_id, status.error().message);
+}
+
+void Dispatcher::start_getlk(const KernelRequest& request, const FileLock& lock) {
+  start_request(request, handle_getlk, to_inode_id(request.node_id), lock);
+}
+
+void Dispatcher::start_setlk(const KernelRequest& request, uint64_t handle_id, const FileLock& lock,
+                             bool should_wait) {
+  start_request(request, handle_setlk, handle_id, lock, should_wait);
+}
+
+}  // namespace ridge

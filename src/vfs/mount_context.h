@@ -1,0 +1,143 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <sys/types.h>
+
+#include <map>
+#include <memory>
+
+#include "client/client.h"
+#include "client/namespace/lookup_prefetcher.h"
+#include "runtime/task_group.h"
+#include "vfs/bounded_cache.h"
+#include "vfs/directory_nodes.h"
+#include "vfs/directory_placer.h"
+#include "vfs/inode_refresher.h"
+#include "vfs/kernel_channel.h"
+#include "vfs/load_recorder.h"
+#include "vfs/lock_table.h"
+#include "vfs/page_cache.h"
+#include "vfs/pending_creates.h"
+#include "vfs/query_service.h"
+#include "vfs/rename_races.h"
+#include "vfs/special_inode_table.h"
+#include "vfs/step_batcher.h"
+#include "vfs/stream_detector.h"
+
+namespace ridge {
+
+// For an open by the InodeRefresher. HandleTable starts at 1.
+inline constexpr uint64_t kNoHandleId = 0;
+
+// The open files or directories of the kernel. A request that outlives the release shares its handle.
+template <typename Handle>
+class HandleTable {
+ public:
+  uint64_t add(std::shared_ptr<Handle> handle) {
+    handles_[next_id_] = std::move(handle);
+    return next_id_++;
+  }
+  std::shared_ptr<Handle> get(uint64_t id) const { return handles_.at(id); }
+  std::shared_ptr<Handle> remove(uint64_t id) { return std::move(handles_.extract(id).mapped()); }
+  const auto& get_entries() const { return handles_; }
+
+ private:
+  absl::flat_hash_map<uint64_t, std::shared_ptr<Handle>> handles_;
+  uint64_t next_id_ = 1;
+};
+
+struct FileHandle {
+  OpenFile file;
+  // O_SYNC or O_DSYNC. A copy request, unlike a write, does not carry the flags.
+  bool is_synchronous = false;
+  bool may_have_lost_lock = false;  // The mount had a lost lock at the last close of a descriptor.
+  pid_t opening_thread_id = 0;
+  InodeId leased_inode_id{};      // The id of `file` changes if a deferred create finds its name taken.
+  bool has_failed_write = false;  // True if a write has failed, and no truncation has followed.
+  Semaphore write_mutex{1};       // The kernel sends all requests of one asynchronous write at once.
+  // Set while the file is new and small, and has had no fsync or close.
+  StepBatcher* save_batcher = nullptr;
+  StepBatcher* next_batcher = nullptr;  // Of the thread's step after that save.
+  TaskGroup initial_refresh;
+};
+
+struct DirectoryHandle {
+  Credentials credentials;
+  InodeId inode_id{};
+  InodeId parent_id{};
+  // The page that the kernel is reading, and the cursor that it starts at.
+  std::optional<DirectoryPage> page;
+  DirectoryCursor page_cursor = 0;
+};
+
+struct ThreadCredentials {
+  Credentials credentials;
+  TimePoint expiry_time;
+};
+
+struct PrivateMountState {
+  bool is_closed = false;   // False also if it cannot be opened.
+  bool has_failed = false;  // It cannot be opened, so only the mount point leads to the file system.
+  uint32_t open_count = 0;  // Of the running opens that PageCache does not count yet.
+  Condition changed;
+};
+
+// The state of a mount.
+struct MountContext {
+  Client& client;
+  KernelChannel& channel;
+  KernelCache& kernel_cache;
+  CallerInspector& inspector;
+  PageWatchdog& page_watchdog;
+
+  InodeRefresher refresher{client, kernel_cache};
+  PageCache page_cache{client, kernel_cache, inspector, refresher, page_watchdog};
+  PrivateMountState private_mount;
+  DirectoryNodes directory_nodes;
+  DirectoryPlacer directory_placer{inspector};
+  // The node that the reply to each thread's last request asked the kernel to move.
+  BoundedCache<pid_t, NodeId> moving_node_ids;
+  std::pair<pid_t, TimePoint> last_not_found_reply;
+  std::map<ShardId, WriteBatchers> write_batchers;
+  PendingCreates pending_creates;
+  bool defers_creates = false;
+  StreamDetector read_streams;
+  HandleTable<FileHandle> files;
+  // The writable ones whose open(2) may still send its truncation: an inode, the opening thread and a handle
+  // id.
+  absl::btree_set<std::tuple<InodeId, pid_t, uint64_t>, std::greater<>> unused_handle_ids;
+  HandleTable<DirectoryHandle> directories;
+  LookupPrefetcher prefetcher{client.get_namespace(), std::bind_front(&Client::prefetch_file, &client)};
+  // When each thread last read the start of a file.
+  BoundedCache<pid_t, TimePoint> file_read_times;
+  LockTable locks{client.get_namespace()};
+  // One for each change that is still running although its caller was killed. It is set when the change ends.
+  std::vector<std::shared_ptr<Event>> abandoned_changes;
+  // The nodes of the abandoned requests that may still release a lock. `unlock_finished` reports changes.
+  absl::btree_multiset<NodeId> abandoned_node_ids;
+  // The files whose locks a close is releasing.
+  absl::btree_multiset<InodeId> unlocking_inode_ids;
+  size_t lost_lock_release_count = 0;  // Those of them with FileHandle::may_have_lost_lock.
+  Condition unlock_finished;
+  // The files for which announce_close() is in effect.
+  absl::btree_multiset<InodeId> closing_inode_ids;
+
+  RenameRaceDetector rename_races{client.get_namespace(), inspector};
+  // The target of a symbolic link never changes.
+  BoundedCache<InodeId, std::string> symlink_targets;
+  SpecialInodeTable special_inodes;
+  BoundedCache<pid_t, ThreadCredentials> thread_credentials;
+  // The replaced directory node whose open last gave each thread ESTALE.
+  BoundedCache<pid_t, NodeId> refused_node_ids;
+  // When each thread last got ESTALE, after which the kernel repeats its path lookup once.
+  BoundedCache<pid_t, TimePoint> stale_error_times;
+  QueryService queries{client};
+  LoadRecorder load_recorder{client.get_connection().get_load_reporter(), inspector};
+  TimePoint next_log_time = TimePoint::min();
+
+  TaskGroup background_tasks;
+  TaskGroup requests;
+};
+
+}  // namespace ridge

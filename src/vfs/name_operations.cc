@@ -1,0 +1,294 @@
+#include <sys/stat.h>
+
+#include <cstdio>
+
+#include "vfs/operations.h"
+
+namespace ridge {
+namespace {
+
+// The kernel repeats a path lookup within this time after ESTALE, and then uses its result within this time.
+constexpr Duration kRetryTime = 2s;
+// A thread that spends longer on a file gains little from a prefetch of the next.
+constexpr Duration kRecentReadTime = 100ms;
+
+Task<> release_file_later(NamespaceClient& names, InodeId inode_id) {
+  co_await sleep_for(kRetryTime);
+  names.release_file(inode_id);
+}
+
+void reply_with_directory(Request& request, const Attributes& attributes, NodeId node_id) {
+  MountContext& context = request.get_context();
+  EntryReply entry{attributes, node_id};
+  // Before Linux 6.9 the kernel makes file handles, and the next mount uses `node_id` for another directory.
+  entry.generation = static_cast<uint32_t>(absl::HashOf(attributes.inode_id));
+  if (!request.reply(&KernelChannel::send_entry, entry))
+    context.directory_nodes.remove_references(node_id, 1);
+}
+
+// Asks the kernel to move its node of a directory that another client moved, for the working directories
+// below it, if the caller would recover from a failure. Returns false if it has not replied.
+Task<bool> reply_with_moved_directory(Request& request, const Attributes& attributes, std::string_view name) {
+  DirectoryNodes& nodes = request.get_context().directory_nodes;
+  const auto find_node = [&] { return nodes.find_movable_node(request.get_node_id(), attributes.inode_id); };
+  if (!find_node() || !co_await request.get_inspector().is_lookup_retried(request.get_thread_id()))
+    co_return false;
+  const std::optional<NodeId> node_id = find_node();
+  if (!node_id || request.has_replied()) co_return false;
+  nodes.begin_move(*node_id, {request.get_node_id(), name});
+  request.get_context().moving_node_ids.insert(request.get_thread_id(), *node_id);
+  reply_with_directory(request, attributes, *node_id);
+  co_return true;
+}
+
+Task<Status> reply_with_entry(Request& request, const std::string& name, Result<InodeReply> reply) {
+  RIDGE_CO_TRY(reply);
+  Attributes& attributes = reply->attributes;
+  MountContext& context = request.get_context();
+  if (attributes.type == FileType::kDirectory) {
+    reply_with_directory(
+        request, attributes,
+        context.directory_nodes.add_reference({request.get_node_id(), name}, attributes.inode_id));
+    co_return {};
+  }
+  context.directory_nodes.remove_link({request.get_node_id(), name});
+  if (!reply->symlink_target.empty())
+    context.symlink_targets.insert(attributes.inode_id, reply->symlink_target);
+  co_await context.client.wait_for_concurrent_commit(attributes);
+  context.client.apply_buffered_writes(attributes);
+  context.page_cache.get_forced_sizes().record_thread_request(attributes.inode_id, request.get_thread_id());
+  co_await context.page_cache.prepare_attribute_reply(attributes);
+  context.refresher.record_reported_size(attributes);
+  if (request.reply(&KernelChannel::send_entry, {attributes}) && attributes.type != FileType::kRegular)
+    context.special_inodes.add_reference(attributes);
+  co_return {};
+}
+
+// An override can discard an inode and keep its name. The kernel removes only a name that it can look up, so
+// the lookup gets placeholder attributes. They expire at once, and each request on the inode still fails.
+Task<Result<InodeReply>> look_up_dangling_entry(const Request& request, const Link& link) {
+  const Credentials credentials = request.get_credentials();
+  RIDGE_CO_ASSIGN(InodeReply entry,
+                  co_await request.get_namespace().lookup_entry(credentials, link.directory_id, link.name));
+  const auto inode = co_await request.get_namespace().get_inode(credentials, entry.attributes.inode_id);
+  if (!entry.is_remote || !inode.has_error_code(ErrorCode::kStaleHandle))
+    co_return Error{ErrorCode::kStaleHandle, "the entry was replaced during its lookup"};
+  entry.attributes.link_count = 1;
+  co_return entry;
+}
+
+// Another client may change a name between the kernel's lookup and its open, create or stat. The kernel
+// retries only once, so the lookup of that retry keeps its file alive, or an absent name absent.
+Task<Status> handle_repeated_lookup(Request& request, Link link) {
+  const CreateCall call = co_await request.get_inspector().inspect_create_call(request.get_thread_id());
+  const bool may_create =
+      call.open_flags || (call.has_unknown_flags && request.get_context().pending_creates.is_enabled());
+  Result<InodeReply> reply =
+      co_await request.get_namespace().lookup(request.get_credentials(), link.directory_id, link.name,
+                                              {.should_keep_open = true, .should_reserve_name = may_create});
+  if (reply && reply->attributes.type == FileType::kRegular) {
+    request.get_context().background_tasks.spawn(
+        release_file_later(request.get_namespace(), reply->attributes.inode_id));
+  }
+  if (reply.has_error_code(ErrorCode::kStaleHandle)) reply = co_await look_up_dangling_entry(request, link);
+  RIDGE_CO_TRY(
+      co_await request.get_context().rename_races.check_lookup(request.get_thread_id(), link, reply));
+  co_return co_await reply_with_entry(request, link.name, std::move(reply));
+}
+
+void reply_with_hidden_directory(Request& request) {
+  const Attributes attributes = InodeRefresher::get_directory_attributes();
+  if (request.reply(&KernelChannel::send_entry, {.attributes = attributes, .is_permanent = true}))
+    request.get_context().refresher.record_directory_lookup();
+}
+
+Task<Status> handle_refresh_lookup(Request& request, std::string name) {
+  MountContext& context = request.get_context();
+  RIDGE_CO_ASSIGN(Attributes attributes,
+                  co_await context.refresher.handle_refresh_lookup(std::move(name), request.get_thread_id()));
+  if (context.refresher.is_drop_thread(request.get_thread_id())) {
+    attributes = context.page_cache.prepare_placeholder_reply(attributes.inode_id);
+  } else {
+    co_await context.page_cache.prepare_attribute_reply(attributes);
+  }
+  request.reply(&KernelChannel::send_entry, {attributes});
+  co_return {};
+}
+
+bool is_reading_files(const Request& request) {
+  const TimePoint* read_time = request.get_context().file_read_times.find(request.get_thread_id());
+  return read_time != nullptr && get_time() - *read_time < kRecentReadTime;
+}
+
+Task<Status> handle_lookup(Request& request, Link link) {
+  const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
+  request.mark_as_repeatable();
+  MountContext& context = request.get_context();
+  if (link.directory_id == InodeRefresher::kDirectoryId)
+    co_return co_await handle_refresh_lookup(request, link.name);
+  if (context.refresher.is_directory_lookup(link)) {
+    reply_with_hidden_directory(request);
+    co_return {};
+  }
+  const TimePoint* stale_error_time = context.stale_error_times.find(request.get_thread_id());
+  if (stale_error_time != nullptr && get_time() - *stale_error_time < kRetryTime) {
+    co_return co_await handle_repeated_lookup(request, std::move(link));
+  }
+  const Credentials credentials = request.get_credentials();
+  Result<InodeReply> reply =
+      co_await request.get_context().prefetcher.lookup_entry({credentials, is_reading_files(request)}, link);
+  // The kernel checks permissions with the attributes of any reply, so they must be current.
+  if (reply && reply->is_remote)
+    reply = co_await request.get_namespace().get_inode(credentials, reply->attributes.inode_id);
+  RIDGE_CO_TRY(
+      co_await request.get_context().rename_races.check_lookup(request.get_thread_id(), link, reply));
+  if (reply && reply->attributes.type == FileType::kDirectory &&
+      co_await reply_with_moved_directory(request, reply->attributes, link.name)) {
+    co_return {};
+  }
+  if (reply) co_await context.refresher.wait_for_repeated_refresh(reply->attributes.inode_id);
+  co_return co_await reply_with_entry(request, link.name, std::move(reply));
+}
+
+Task<Status> handle_readlink(Request& request, InodeId inode_id) {
+  request.mark_as_repeatable();
+  if (const std::string* target = request.get_context().symlink_targets.find(inode_id)) {
+    request.reply(&KernelChannel::send_symlink_target, *target);
+    co_return {};
+  }
+  RIDGE_CO_ASSIGN(const InodeReply reply,
+                  co_await request.get_namespace().get_inode(request.get_credentials(), inode_id));
+  request.reply(&KernelChannel::send_symlink_target, reply.symlink_target);
+  co_return {};
+}
+
+Task<Status> handle_mknod(Request& request, Link link, mode_t mode, dev_t device_number) {
+  const std::optional<FileType> type = get_file_type(mode);
+  if (!type) co_return make_error(ErrorCode::kInvalidArgument, "mode {:o} has no known file type", mode);
+  if (type == FileType::kRegular && request.get_context().pending_creates.is_enabled()) {
+    const CreateCall call = co_await request.get_inspector().inspect_create_call(request.get_thread_id());
+    if (!call.is_mknod)
+      co_return co_await create_before_open(request, std::move(link), mode, call.open_flags);
+  }
+  co_return co_await reply_with_entry(
+      request, link.name,
+      co_await request.get_namespace().create({.header = {request.get_credentials()},
+                                               .directory_id = link.directory_id,
+                                               .name = link.name,
+                                               .type = *type,
+                                               .mode = mode & ALLPERMS,
+                                               .device_number = device_number}));
+}
+
+Task<Status> handle_mkdir(Request& request, Link link, mode_t mode) {
+  DirectoryPlacer& placer = request.get_context().directory_placer;
+  Result<InodeReply> reply = co_await request.get_namespace().create(
+      {.header = {request.get_credentials()},
+       .directory_id = link.directory_id,
+       .name = link.name,
+       .type = FileType::kDirectory,
+       .mode = mode & ALLPERMS,
+       .directory_shard_id = placer.choose_shard(link.directory_id, request.get_thread_id())});
+  if (reply) placer.record_directory(link.directory_id, request.get_thread_id(), reply->attributes.inode_id);
+  co_return co_await reply_with_entry(request, link.name, std::move(reply));
+}
+
+Task<Status> handle_symlink(Request& request, Link link, std::string target) {
+  co_return co_await reply_with_entry(
+      request, link.name,
+      co_await request.get_namespace().make_symlink(request.get_credentials(), link.directory_id, link.name,
+                                                    std::move(target)));
+}
+
+Task<Status> handle_link(Request& request, InodeId inode_id, Link link) {
+  MountContext& context = request.get_context();
+  ForcedSizeTracker::Scope scope(context.page_cache.get_forced_sizes(), inode_id);
+  RIDGE_CO_ASSIGN(InodeReply reply, co_await request.get_namespace().link(request.get_credentials(), inode_id,
+                                                                          link.directory_id, link.name));
+  if (reply.attributes.type != FileType::kRegular)
+    co_return co_await reply_with_entry(request, link.name, std::move(reply));
+  context.directory_nodes.remove_link({request.get_node_id(), link.name});
+  co_await context.client.wait_for_concurrent_commit(reply.attributes);
+  context.client.apply_buffered_writes(reply.attributes);
+  co_await reply_with_forced_size(request, scope, ForcedReplyKind::kLink, reply.attributes);
+  co_return {};
+}
+
+Task<Status> handle_unlink(Request& request, Link link) {
+  const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
+  co_return co_await request.get_namespace().unlink(request.get_credentials(), link.directory_id,
+                                                    std::move(link.name));
+}
+
+Task<Status> handle_rmdir(Request& request, Link link) {
+  RIDGE_CO_TRY(co_await request.get_namespace().remove_directory(request.get_credentials(), link.directory_id,
+                                                                 link.name));
+  request.get_context().directory_nodes.remove_link({request.get_node_id(), link.name});
+  co_return {};
+}
+
+Task<Status> handle_rename(Request& request, Link source, Link destination, NodeId new_parent_id,
+                           unsigned flags) {
+  const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
+  if ((flags & ~RENAME_NOREPLACE) != 0) {
+    co_return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x} are not supported", flags);
+  }
+  RIDGE_CO_TRY(
+      co_await request.get_namespace().rename(request.get_credentials(), source, destination,
+                                              flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace));
+  if (request.reply(&KernelChannel::send_status, 0)) {
+    request.get_context().directory_nodes.record_rename({request.get_node_id(), source.name},
+                                                        {new_parent_id, destination.name});
+  }
+  co_return {};
+}
+
+}  // namespace
+
+void Dispatcher::start_lookup(const KernelRequest& request, const char* name) {
+  start_request(request, handle_lookup, to_link(request.node_id, name));
+}
+
+void Dispatcher::forget_node(NodeId node_id, uint64_t lookup_count) {
+  context_.directory_nodes.remove_references(node_id, lookup_count);
+  context_.special_inodes.remove_references(InodeId{node_id}, lookup_count);
+  if (InodeId{node_id} == InodeRefresher::kDirectoryId)
+    context_.refresher.forget_directory(lookup_count, !context_.files.get_entries().empty());
+}
+
+void Dispatcher::start_readlink(const KernelRequest& request) {
+  start_request(request, handle_readlink, to_inode_id(request.node_id));
+}
+
+void Dispatcher::start_mknod(const KernelRequest& request, const char* name, mode_t mode,
+                             dev_t device_number) {
+  start_request(request, handle_mknod, to_link(request.node_id, name), mode, device_number);
+}
+
+void Dispatcher::start_mkdir(const KernelRequest& request, const char* name, mode_t mode) {
+  start_request(request, handle_mkdir, to_link(request.node_id, name), mode);
+}
+
+void Dispatcher::start_symlink(const KernelRequest& request, const char* name, const char* target) {
+  start_request(request, handle_symlink, to_link(request.node_id, name), target);
+}
+
+void Dispatcher::start_link(const KernelRequest& request, const char* name, NodeId node_id) {
+  start_request(request, handle_link, to_inode_id(node_id), to_link(request.node_id, name));
+}
+
+void Dispatcher::start_unlink(const KernelRequest& request, const char* name) {
+  start_request(request, handle_unlink, to_link(request.node_id, name));
+}
+
+void Dispatcher::start_rmdir(const KernelRequest& request, const char* name) {
+  start_request(request, handle_rmdir, to_link(request.node_id, name));
+}
+
+void Dispatcher::start_rename(const KernelRequest& request, const char* name, NodeId new_parent_id,
+                              const char* new_name, unsigned flags) {
+  start_request(request, handle_rename, to_link(request.node_id, name), to_link(new_parent_id, new_name),
+                new_parent_id, flags);
+}
+
+}  // namespace ridge

@@ -1,0 +1,37 @@
+#pragma once
+
+// The functions that the handlers of several files share.
+
+#include "vfs/dispatcher.h"
+
+namespace ridge {
+
+enum class ForcedReplyKind : uint8_t { kAttributeChange, kTruncation, kLink };
+// Replies with `attributes` of a regular file, which were read during `scope`, or with newer ones.
+// `requested_size` is that of a truncation.
+Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope, ForcedReplyKind kind,
+                              Attributes attributes, uint64_t requested_size = 0);
+
+// Handles a FUSE_MKNOD that an open may follow. `flags` are as in PendingCreates::Create.
+Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::optional<int> flags);
+// Call it for each change of the contents through `file`.
+Task<Status> clear_set_id_bits(Request& request, OpenFile& file);
+// For a truncation to zero without a handle. Returns nullopt unless it belongs to an open with O_TRUNC.
+Task<Result<std::optional<Attributes>>> truncate_opened_file(Request& request, InodeId inode_id);
+// Call it for a request that shows that the handle's open(2) has returned.
+void record_handle_use(MountContext& context, const FileHandle& handle, uint64_t handle_id);
+std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t handle_id);
+
+// Returns when the earlier writes and mapped stores into all files are saved or discarded.
+Task<> save_all_changes(MountContext& context);
+// Releases the POSIX locks that `owner_id` has on the file, as each close(2) does.
+Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id);
+// For a close(2) that may be the last of a description with locks. Conflicting lock requests on all clients
+// wait until its RELEASE is handled, or has not followed.
+Task<> announce_close(const Request& request, FileHandle& handle);
+// Releases the locks that belong to the open file description: those of flock(2) and F_OFD_SETLK.
+Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t handle_id);
+// Waits until no release_handle_locks() is running for the file.
+Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id);
+
+}  // namespace ridge

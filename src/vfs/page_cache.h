@@ -1,0 +1,236 @@
+#pragma once
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <unistd.h>
+
+#include <list>
+
+#include "client/namespace/content_leases.h"
+#include "vfs/forced_size_tracker.h"
+#include "vfs/inode_refresher.h"
+#include "vfs/page_snapshots.h"
+#include "vfs/page_watchdog.h"
+
+namespace ridge {
+
+// Keeps the kernel's page cache coherent (journal/274-page-cache.md). read(2) bypasses that cache, but
+// mappings use it, and on some kernels sendfile(2) and splice(2) do too.
+//
+// The kernel applies a new size before it drops the pages. A larger size exposes the zeros that pad the last
+// page, and a smaller one zeroes part of a page that may be in a pipe. So the pages are dropped before such a
+// reply.
+//
+// A drop also detaches the pages that direct I/O has pinned, whose new bytes are then lost. So only pages
+// that may be outdated are dropped (journal/bugs/c1-read-into-mapping.md).
+class PageCache final : private ExternalCache {
+ public:
+  PageCache(Client& client, KernelCache& kernel_cache, CallerInspector& inspector, InodeRefresher& refresher,
+            PageWatchdog& watchdog);
+  ~PageCache() override;
+
+  // These three are those of ContentLeases, for each handle. `thread_id` opens the file.
+  uint64_t get_recall_count() const { return leases_.get_recall_count(); }
+  Task<Result<bool>> add_file(const OpenFile& file, uint64_t recall_count_before_open, pid_t thread_id,
+                              bool is_read_write);
+  void remove_file(InodeId inode_id, bool is_writable);
+  bool is_open(InodeId inode_id) const { return files_.contains(inode_id); }
+  bool has_open_files() const { return !files_.empty(); }
+  // Returns the files that may have pages in a writable shared mapping.
+  const absl::btree_set<InodeId>& get_mapped_inode_ids() const { return mapped_inode_ids_; }
+
+  ForcedSizeTracker& get_forced_sizes() { return forced_sizes_; }
+  RangeLeases& get_range_leases() { return leases_.get_range_leases(); }
+
+  // False if an open must drop the file's pages, because they may be from before its lease.
+  bool may_keep_pages(InodeId inode_id) const;
+  // Reads `range` for the page cache. Reply with the result without suspending.
+  Task<Result<ByteChain>> read_pages(OpenFile& file, ByteRange range, pid_t thread_id, bool is_spliced);
+  // Call it before a reply after which the kernel's size of the file may be `size`.
+  Task<> prepare_size_reply(InodeId inode_id, uint64_t size);
+  // The same for a reply with `attributes`. The pages are then at least as new as those.
+  Task<> prepare_attribute_reply(Attributes attributes);
+  // The same for the reply that a ForcedSizeTracker::Scope spans.
+  Task<> prepare_forced_size_reply(InodeId inode_id, uint64_t size);
+  // The same for the reply to a truncation. It does not wait for dirty pages.
+  Task<> prepare_truncation_reply(InodeId inode_id, uint64_t size);
+  // If a setattr reply raises the size, the kernel zeroes the cached page from the old size on, while a
+  // splice can take it. Returns a size for that reply that zeroes no bytes of another client, or else
+  // `saved_size`.
+  Task<uint64_t> find_max_setattr_size(InodeId inode_id, uint64_t requested_size, uint64_t saved_size);
+  // The kernel does the same if fallocate(2) extends its size to `size`, and keeps that page. This raises the
+  // size first.
+  Task<> prepare_fallocate_reply(InodeId inode_id, uint64_t size);
+  // Returns once the kernel has the sizes of the notifications that were sent during a resize. It cannot
+  // discard an outdated one, so a truncation's reply or a padded page must not overtake them.
+  Task<> wait_for_size_increases(InodeId inode_id);
+  // Call it when a write request arrives. Returns false if `range` starts at no size that the kernel can have
+  // had since the previous write, so that it is no append.
+  bool record_write_request(InodeId inode_id, ByteRange range);
+  // Call it when the last write has failed, and the kernel's size was above its `end_offset` before the
+  // reply.
+  void record_failed_overwrite(InodeId inode_id, uint64_t end_offset);
+  // Call it right after record_write_request(). The event is set by its next call.
+  std::shared_ptr<Event> get_next_write_event(InodeId inode_id);
+  // The kernel's size is at least `size` when the present holder of the inode's lock releases it.
+  void record_minimum_size(InodeId inode_id, uint64_t size);
+  // For a request that holds the inode's lock until the result is destroyed, and may wait for other mounts.
+  [[nodiscard]] auto track_locked_request(InodeId inode_id) {
+    return absl::Cleanup([file = begin_locked_request(inode_id)] {
+      if (file) --file->locked_request_count;
+    });
+  }
+  // For `sizes` that the kernel may take without one of the calls above.
+  void record_possible_sizes(InodeId inode_id, ByteRange sizes);
+  Task<> drop_pages(InodeId inode_id) override;
+  // Returns once no page lacks a save that has returned, even right after a pause of the mount.
+  Task<> drop_outdated_pages(InodeId inode_id);
+  Task<> refresh_size(InodeId inode_id) override;
+  Task<> flush_leased_writes(InodeId inode_id) override { return client_.flush_leased_writes(inode_id); }
+  Task<> run_between_appends(InodeId inode_id, std::function<void()> action) override {
+    return refresher_.run_between_appends(inode_id, std::move(action));
+  }
+  // Returns once the kernel has passed the earlier stores into shared mappings to the mount.
+  Task<> write_back_pages(InodeId inode_id);
+  Task<> write_back_all_pages();
+  // The kernel holds back the write-back of a file during its truncation, which must last until the result is
+  // destroyed.
+  [[nodiscard]] auto track_truncation(InodeId inode_id) {
+    truncation_times_[inode_id] = get_time();
+    return absl::Cleanup([this, inode_id] { truncation_times_.erase(inode_id); });
+  }
+
+  // These run `change`, a write or a hole punch of `range`, which bypasses the pages. A page that was read
+  // before it has the old bytes, so those are excluded from write-backs until the page is dropped.
+  Task<Status> run_write(InodeId inode_id, ByteRange range, Task<Status> change);
+  Task<Status> run_punch(InodeId inode_id, ByteRange range, Task<Status> change);
+  // The same as run_write() for a write request, which may extend the file from `old_size`. A write-back
+  // zeroes the cached page beyond the kernel's size, and the kernel raises that size only some time after the
+  // reply.
+  Task<Status> run_extensible_write(InodeId inode_id, ByteRange range, uint64_t old_size,
+                                    Task<Status> change);
+  // Handles the kernel's write-back of dirty pages. It keeps other clients' changes of their other bytes.
+  Task<Status> write_pages(OpenFile& file, uint64_t offset, ByteChain data);
+  // Returns true if write_pages() was called since the file's first open.
+  bool has_written_pages(InodeId inode_id) const;
+  // Returns once the kernel has neither the bytes nor the size of the writes that failed saves have
+  // discarded.
+  Task<> wait_for_discarded_pages(InodeId inode_id);
+  // Returns the attributes for a reply to InodeRefresher::is_drop_thread(). The kernel discards them.
+  Attributes prepare_placeholder_reply(InodeId inode_id);
+
+ private:
+  // A read for which the kernel keeps the pages of `range` locked.
+  struct PageRead {
+    ByteRange range;
+    uint64_t min_replied_size = UINT64_MAX;  // These two cover the replies during this attempt.
+    uint64_t max_replied_size = 0;
+    bool is_outdated = false;
+  };
+  // The file sizes that agree with some cached pages.
+  struct SizeBounds {
+    bool contains(uint64_t size) const { return minimum <= size && size <= maximum; }
+    bool has_padded_page() const { return maximum != UINT64_MAX; }
+
+    uint64_t minimum = 0;
+    uint64_t maximum = UINT64_MAX;
+  };
+  struct File {
+    void add_thread(pid_t thread_id);
+    bool is_possible_size(uint64_t size) const;
+    void add_possible_sizes(ByteRange sizes);
+    void add_possible_size(uint64_t size) { add_possible_sizes({size, size + 1}); }
+    // Returns true if some cached pages disagree with `size`.
+    bool record_replied_size(uint64_t size);
+
+    uint32_t handle_count = 0;
+    bool has_pages = false;            // That no drop has started on.
+    bool has_writable_handle = false;  // It had one with O_RDWR, so its pages may be dirty.
+    bool has_writable_reader = false;  // Pages were read through such a handle, so they probably are.
+    bool has_writer = false;           // It had a handle with O_WRONLY or O_RDWR.
+    bool has_started_page_read = false;
+    Generation page_generation = 0;  // No page lacks another client's save up to this one.
+    uint64_t unconfirmed_size = 0;   // Set by a write that extended the last page, if the kernel may lack it.
+    RangeList recently_read_ranges;  // Since the last run_write() of their bytes.
+    RangeList possible_sizes;  // Includes each offset that the kernel can have chosen for the next append.
+    uint64_t write_end = 0;    // Of the last write request. The kernel raises a smaller size to it.
+    bool is_write_end_inferred = false;  // Only that request has added it to `possible_sizes`.
+    bool has_failed_overwrite = false;   // See record_failed_overwrite().
+    uint64_t min_recent_size = 0;        // Of those that were added since `refresh_count` was zero.
+    uint32_t refresh_count = 0;          // Of the running calls of refresh_size() and remove_earlier_sizes().
+    uint32_t locked_request_count = 0;
+    bool is_waiting_for_lock = false;
+    Condition lock_state_changed;              // For the previous two.
+    absl::btree_set<uint64_t> write_back_ids;  // Of the running calls of write_pages().
+    uint64_t write_back_count = 0;
+    Condition write_back_finished;
+    Semaphore write_back_mutex{1};
+    std::shared_ptr<Event> next_write_event;
+    std::list<ByteRange> changing_ranges;
+    uint32_t delayed_read_count = 0;  // Of the page reads that wait for a smaller size in the kernel.
+    uint32_t discard_count = 0;       // Of the running calls of invalidate_discarded_pages().
+    Condition discard_finished;
+    uint32_t size_increase_count = 0;  // Of the running calls of apply_size_increase().
+    Semaphore size_increase_mutex{1};
+    Condition size_increase_finished;
+    SizeBounds size_bounds;
+    SizeBounds dropping_size_bounds;  // Of the pages that are being dropped.
+    std::list<PageRead> reads;
+    absl::btree_set<pid_t> thread_ids;  // That have opened the file or read pages.
+    Semaphore drop_mutex{1};
+    bool is_repeating_refresh = false;
+    PageSnapshots snapshots{static_cast<uint64_t>(::getpagesize())};  // Since `has_writable_handle`.
+  };
+
+  // Returns the kernel's size if it is known to be below `size`, and the file may have pages.
+  Task<std::optional<uint64_t>> find_smaller_kernel_size(InodeId inode_id, uint64_t size);
+  Task<> update_kernel_size(InodeId inode_id);
+  // Returns false if it has skipped a size that may be outdated.
+  Task<Result<bool>> raise_kernel_size(InodeId inode_id, bool is_refresh_deferred);
+  // Returns once the kernel's size is at least `size`. The task that it adds to `notification` can last
+  // longer.
+  Task<> apply_size_increase(InodeId inode_id, std::shared_ptr<File> file, uint64_t size,
+                             TaskGroup& notification);
+  Task<> remove_earlier_sizes(InodeId inode_id, std::shared_ptr<File> file);
+  Task<> repeat_failed_refresh(InodeId inode_id, std::shared_ptr<File> file);
+
+  std::shared_ptr<File> find_file(InodeId inode_id) const;
+  std::shared_ptr<File> begin_locked_request(InodeId inode_id);
+  Status add_pages_to_watchdog(InodeId inode_id, uint64_t end_offset);
+  // Drops the pages of a file if their snapshots need too much memory.
+  Task<> limit_snapshots(InodeId inode_id);
+  // Writes `ranges` of `data`, which starts at `offset`, together with the file's bytes between them. Returns
+  // false if it has written nothing.
+  Task<bool> write_merged_ranges(OpenFile& file, const File& state, uint64_t offset, ByteChain data,
+                                 const RangeList& ranges);
+  TimePoint compute_watchdog_deadline(InodeId inode_id, TimePoint now);
+  Task<> renew_watchdog_deadline();
+  Task<Status> extend_last_page(InodeId inode_id, File& file, uint64_t size, Task<Status> change);
+  // Returns once the kernel's size is at least `size`, or cannot be read.
+  Task<> wait_for_kernel_size(InodeId inode_id, uint64_t size);
+  // Returns an event that is set when the pages are dropped.
+  std::shared_ptr<Event> start_drop(InodeId inode_id, std::shared_ptr<File> file);
+  Task<> run_drop(InodeId inode_id, std::shared_ptr<File> file, std::shared_ptr<Event> dropped);
+  Task<> invalidate_discarded_pages(InodeId inode_id);
+  Task<> refresh_size_and_notify(InodeId inode_id, std::shared_ptr<Event> refreshed);
+  Task<> run_write_back(InodeId inode_id, std::shared_ptr<File> file, std::shared_ptr<Event> finished);
+  Task<> invalidate_range(InodeId inode_id, File& file, ByteRange range);
+  Task<bool> drop_unlocked_pages(InodeId inode_id, File& file, ByteRange dropped_range);
+
+  Client& client_;
+  KernelCache& kernel_cache_;
+  CallerInspector& inspector_;
+  InodeRefresher& refresher_;
+  PageWatchdog& watchdog_;
+  absl::flat_hash_map<InodeId, size_t> watchdog_indexes_;  // Of the files that have had pages.
+  Condition watchdog_file_added_;
+  absl::flat_hash_map<InodeId, std::shared_ptr<File>> files_;
+  absl::btree_set<InodeId> mapped_inode_ids_;
+  absl::flat_hash_map<InodeId, TimePoint> truncation_times_;  // When each running truncation started.
+  ForcedSizeTracker forced_sizes_{refresher_, inspector_};
+  ContentLeases leases_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,58 @@
+#include "vfs/pending_creates.h"
+
+#include <fcntl.h>
+
+namespace ridge {
+namespace {
+
+// The change cannot be undone, and costs a lone writer one more request for each file.
+constexpr uint64_t kMinConcurrentCreateCount = 4;
+// A directory's exclusive lease arrives within this many creates.
+constexpr uint64_t kCreateCountBeforeLease = 16;
+// No open follows if the caller is killed, or if it called mknod(2) and could not be inspected.
+constexpr Duration kOpenTimeout = 30s;
+
+}  // namespace
+
+bool PendingCreates::record_create(InodeId directory_id, pid_t thread_id, bool may_defer_creates) {
+  const LastCreate* last = last_creates_.find(directory_id);
+  if (last != nullptr && last->thread_id != thread_id && !last->handle.expired()) ++concurrent_create_count_;
+  return concurrent_create_count_ >=
+         kMinConcurrentCreateCount + (may_defer_creates ? kCreateCountBeforeLease : 0);
+}
+
+void PendingCreates::record_handle(InodeId directory_id, pid_t thread_id, std::weak_ptr<void> handle) {
+  last_creates_.insert(directory_id, {thread_id, std::move(handle)});
+}
+
+void PendingCreates::add_create(InodeId inode_id, Caller caller, std::optional<int> flags,
+                                uint64_t recall_count, Task<Result<OpenFile>> task, WriteBatchers* batchers) {
+  tasks_.spawn(run_create({inode_id, caller}, std::make_shared<Create>(flags, recall_count, batchers),
+                          std::move(task)));
+}
+
+Task<> PendingCreates::run_create(Key key, std::shared_ptr<Create> create, Task<Result<OpenFile>> task) {
+  creates_[key] = create;
+  create->file.emplace(co_await task);
+  create->finished.set();
+  if (co_await create->taken.wait_until(get_time() + kOpenTimeout)) co_return;
+  if (const auto entry = creates_.find(key); entry != creates_.end() && entry->second == create)
+    creates_.erase(entry);
+}
+
+std::shared_ptr<PendingCreates::Create> PendingCreates::find_running_create(InodeId inode_id) const {
+  const auto entry = creates_.lower_bound({inode_id, Caller{}});
+  return entry != creates_.end() && entry->first.first == inode_id && !entry->second->file ? entry->second
+                                                                                           : nullptr;
+}
+
+std::shared_ptr<PendingCreates::Create> PendingCreates::take_create(InodeId inode_id, Caller caller,
+                                                                    int flags) {
+  auto entry = creates_.extract({inode_id, caller});
+  if (entry.empty()) return nullptr;
+  Create& create = *entry.mapped();
+  create.taken.set();
+  return ((create.flags.value_or(flags) ^ flags) & O_ACCMODE) == 0 ? std::move(entry.mapped()) : nullptr;
+}
+
+}  // namespace ridge

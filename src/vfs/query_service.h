@@ -1,0 +1,35 @@
+#pragma once
+
+#include "admin/file_admin.h"
+#include "client/client.h"
+#include "vfs/queries.h"
+
+namespace ridge {
+
+// Answers the queries of queries.h.
+class QueryService {
+ public:
+  explicit QueryService(Client& client) : client_(client) {}
+
+  // Fails only with kNoAttribute. Other errors are part of `reply`.
+  Task<Status> answer_query(Credentials credentials, InodeId inode_id, std::string name, std::string& reply);
+
+ private:
+  Task<Result<std::shared_ptr<FileAdmin>>> authorize_reader(const Credentials& credentials, InodeId inode_id);
+  Task<Result<LayoutReport>> describe_layout(const Credentials& credentials, InodeId inode_id);
+  Task<Result<WaitOutcome>> wait_for_resync(const Credentials& credentials, InodeId inode_id,
+                                            Duration timeout);
+  Task<Result<WaitOutcome>> wait_for_moved_files(const Credentials& credentials, InodeId root_id,
+                                                 Duration walk_time, Duration timeout);
+  Task<Result<uint64_t>> probe_servers();
+  Task<Result<DirectoryLocation>> locate_directory(InodeId inode_id);
+
+  Client& client_;
+  // A probe replaces it, so that later queries do not use its older view of the servers.
+  std::shared_ptr<FileAdmin> admin_;
+  ClusterMap probed_map_;
+  uint64_t change_count_ = 0;
+  Semaphore probe_mutex_{1};
+};
+
+}  // namespace ridge

@@ -1,0 +1,222 @@
+#include "vfs/request.h"
+
+#include <spdlog/spdlog.h>
+
+#include <climits>
+
+namespace ridge {
+namespace {
+
+// The kernel does not send supplementary groups, and reading them costs more than a request.
+constexpr Duration kGroupCacheTime = 1s;
+// Programs do not expect EINTR from files, so a timer or SIGCHLD ends only a wait that outlasts a failover.
+constexpr Duration kInterruptGraceTime = 10s;
+// A lock request that is in flight may still succeed. Undoing each would starve a program with a fast timer.
+constexpr Duration kLockRequestGraceTime = 1s;
+// Without an outage, the exit after SIGTERM returns only when the process's files are saved.
+constexpr Duration kExitGraceTime = 3s;
+constexpr Duration kSignalPollInterval = 50ms;
+constexpr Duration kLogInterval = 200ms;
+
+Task<> store_status(Task<Status> task, std::optional<Status>& status, Condition& finished) {
+  status = co_await task;
+  finished.notify_all();
+}
+
+}  // namespace
+
+Request::Request(MountContext& context, const KernelRequest& request)
+    : request_(request.handle),
+      context_(context),
+      node_id_(request.node_id),
+      thread_id_(request.thread_id),
+      user_id_(request.user_id),
+      group_id_(request.group_id),
+      load_caller_(context_.load_recorder.identify_caller(thread_id_, user_id_)) {
+  resolve_node_move();
+  context_.channel.set_interrupt_handler(request_, this);
+}
+
+Request::~Request() {
+  reply_with_error(EIO);
+  finish_abandoned_change();
+  if (is_in_abandoned_nodes_) {
+    context_.abandoned_node_ids.erase(context_.abandoned_node_ids.find(node_id_));
+    context_.unlock_finished.notify_all();
+  }
+  // A release has no caller, and would count as a request of root.
+  if (load_caller_ != nullptr && (thread_id_ != 0 || user_id_ != 0 || read_bytes_ + written_bytes_ > 0))
+    context_.load_recorder.record_load(*load_caller_,
+                                       measure_request(start_time_, read_bytes_, written_bytes_));
+}
+
+// After a move the thread uses the node. After a failed move it repeats its path lookup from the start.
+void Request::resolve_node_move() {
+  const NodeId* moving_node_id = context_.moving_node_ids.find(thread_id_);
+  if (moving_node_id == nullptr) return;
+  if (*moving_node_id == node_id_) {
+    context_.directory_nodes.finish_move(node_id_);
+  } else {
+    context_.stale_error_times.insert(thread_id_, get_time());
+  }
+  context_.moving_node_ids.erase(thread_id_);
+}
+
+Credentials Request::get_credentials() const {
+  Credentials credentials = get_user_credentials();
+  // A thread gains and drops capabilities without a change of its ids, so they are not cached.
+  if (user_id_ != 0 && request_ != nullptr)
+    credentials.linux_capabilities = context_.inspector.read_linux_capabilities(thread_id_);
+  return credentials;
+}
+
+Credentials Request::get_user_credentials() const {
+  Credentials credentials{.user_id = user_id_, .group_id = group_id_};
+  if (user_id_ == 0 || request_ == nullptr) return credentials;
+  const ThreadCredentials* cached = context_.thread_credentials.find(thread_id_);
+  if (cached != nullptr && get_time() < cached->expiry_time && cached->credentials.user_id == user_id_ &&
+      cached->credentials.group_id == group_id_) {
+    return cached->credentials;
+  }
+  credentials.supplementary_group_ids = context_.inspector.read_supplementary_groups(thread_id_);
+  context_.thread_credentials.insert(thread_id_, {credentials, get_time() + kGroupCacheTime});
+  return credentials;
+}
+
+bool Request::ignore_interrupts() {
+  if (request_ == nullptr) return false;
+  context_.channel.set_interrupt_handler(request_, nullptr);
+  interrupt_monitor_.cancel_all();
+  return true;
+}
+
+Task<> Request::reply_with_data(ByteChain data, bool may_suspend) {
+  if (request_ == nullptr) co_return;
+  read_bytes_ += data.size();
+  // The channel adds one vector for the header.
+  if (data.get_slices().size() >= IOV_MAX) data = data.flatten();
+  context_.read_streams.record_transfer(thread_id_, data.size());
+  const auto send_reply = [&, request = std::exchange(request_, nullptr)] {
+    context_.channel.send_data(request, data);
+  };
+  if (may_suspend && context_.read_streams.has_concurrent_streams()) {
+    co_await run_bulk_work(data.size(), send_reply);
+  } else {
+    send_reply();
+  }
+}
+
+Task<> Request::reply_on_helper_thread(ByteChain data) {
+  if (request_ == nullptr) co_return;
+  read_bytes_ += data.size();
+  co_await context_.channel.send_data_from_helper(std::exchange(request_, nullptr), std::move(data));
+}
+
+void Request::reply_with_error(int error_number) {
+  if (request_ == nullptr) return;
+  RequestHandle request = std::exchange(request_, nullptr);
+  context_.channel.set_interrupt_handler(request, nullptr);
+  if (is_direct_read_) {
+    context_.channel.send_status_from_helper(request, error_number);
+  } else {
+    context_.channel.send_status(request, error_number);
+  }
+}
+
+void Request::finish(const Status& status) {
+  const int error_number = status ? 0 : get_error_number(status.error().code);
+  if (error_number == ENOENT) context_.last_not_found_reply = {thread_id_, get_time()};
+  if (error_number == ESTALE) context_.stale_error_times.insert(thread_id_, get_time());
+  if (error_number == EIO || error_number == ENOSPC) log_failure(status.error());
+  reply_with_error(error_number);
+}
+
+Error Request::log_refusal(std::string cause) const {
+  Error error{ErrorCode::kPermissionDenied, std::move(cause)};
+  log_failure(error);
+  return error;
+}
+
+// The application gets only the number, so the log has to name the cause.
+void Request::log_failure(const Error& error) const {
+  if (get_time() < context_.next_log_time) return;
+  context_.next_log_time = get_time() + kLogInterval;
+  spdlog::warn("a request of thread {} failed: {}", thread_id_, error.message);
+}
+
+Task<Status> Request::run_until_interrupted(Task<Status> task) {
+  load_caller_.reset();  // The wait is no latency.
+  return run_until_set(std::move(task), is_interrupted_);
+}
+
+Task<Status> Request::run_until_set(Task<Status> task, const bool& should_cancel) {
+  std::optional<Status> status;
+  TaskGroup group;
+  if (!should_cancel) group.spawn(store_status(std::move(task), status, state_changed_));
+  while (!status && !should_cancel) co_await state_changed_.wait();
+  co_return status.value_or(Error{ErrorCode::kInterrupted, "a signal interrupted the wait"});
+}
+
+// The release needs the requests of write-backs and of the mount's own threads. It can also need a kernel
+// lock that the caller holds.
+Task<Status> Request::wait_for_lost_lock_releases() {
+  constexpr Duration kReleaseTimeout = 2s;
+  if (thread_id_ == 0 || context_.refresher.is_refresh_thread(thread_id_)) co_return {};
+  for (const TimePoint deadline = get_time() + kReleaseTimeout; context_.lost_lock_release_count > 0;) {
+    if (!co_await context_.unlock_finished.wait_until(deadline)) break;
+  }
+  co_return {};
+}
+
+void Request::mark_as_lock_change(bool is_lock_wait) {
+  kind_ = is_lock_wait ? Kind::kLockWait : Kind::kLockChange;
+  finish_abandoned_change();
+}
+
+void Request::finish_abandoned_change() {
+  if (change_finished_ == nullptr) return;
+  change_finished_->set();
+  std::erase(context_.abandoned_changes, std::exchange(change_finished_, nullptr));
+}
+
+void Request::mark_as_abandoned() {
+  is_abandoned_ = true;
+  state_changed_.notify_all();
+}
+
+void Request::handle_interrupt() {
+  is_interrupted_ = true;
+  state_changed_.notify_all();
+  if (interrupt_monitor_.size() == 0) interrupt_monitor_.spawn(abandon_after_interrupt());
+}
+
+// The kernel reports only the first signal, and even SIGKILL waits for the reply, so later signals are
+// polled.
+Task<> Request::abandon_after_interrupt() {
+  const TimePoint interrupt_time = get_time();
+  if (context_.inspector.read_pending_signals(thread_id_).is_fatal) mark_as_abandoned();
+  const auto should_abandon = [&](PendingSignals signals) {
+    const Duration elapsed_time = get_time() - interrupt_time;
+    if (is_abandoned_ || signals.is_fatal) return true;
+    if (signals.is_terminating && elapsed_time >= kExitGraceTime) return true;
+    if (kind_ == Kind::kLockWait) return elapsed_time >= kLockRequestGraceTime;
+    return kind_ == Kind::kRepeatable &&
+           (signals.has_sigint || (signals.has_handler && elapsed_time >= kInterruptGraceTime));
+  };
+  // The first wait also ends handle_interrupt(), which must not reply.
+  co_await sleep_for(kSignalPollInterval);
+  while (request_ != nullptr && !should_abandon(context_.inspector.read_pending_signals(thread_id_)))
+    co_await sleep_for(kSignalPollInterval);
+  if (request_ == nullptr) co_return;
+  mark_as_abandoned();
+  if (kind_ == Kind::kChange)
+    change_finished_ = context_.abandoned_changes.emplace_back(std::make_shared<Event>());
+  if (kind_ != Kind::kRepeatable) {
+    is_in_abandoned_nodes_ = true;
+    context_.abandoned_node_ids.insert(node_id_);
+    context_.unlock_finished.notify_all();
+  }
+  reply_with_error(EINTR);
+}
+
+}  // namespace ridge

@@ -1,0 +1,129 @@
+#pragma once
+
+#include "vfs/mount_context.h"
+
+namespace ridge {
+
+// One request of the kernel. It sends exactly one reply.
+//
+// A signal that ends the caller's process also ends its wait. The handler runs on, and its reply is dropped.
+// It starts no change in run_until_abandoned(), and the mount releases no lock before its other changes end.
+class Request final : private InterruptHandler {
+ public:
+  Request(MountContext& context, const KernelRequest& request);
+  Request(const Request&) = delete;
+  ~Request();
+
+  MountContext& get_context() const { return context_; }
+  Client& get_client() const { return context_.client; }
+  NamespaceClient& get_namespace() const { return context_.client.get_namespace(); }
+  CallerInspector& get_inspector() const { return context_.inspector; }
+  pid_t get_thread_id() const { return thread_id_; }
+  uint32_t get_user_id() const { return user_id_; }
+  bool is_from_root() const { return user_id_ == 0; }
+  // Returns the node that the request addresses. For a request on a name, that is the directory.
+  NodeId get_node_id() const { return node_id_; }
+  Credentials get_credentials() const;
+  bool has_replied() const { return request_ == nullptr; }
+
+  // Calls a send function of the channel. Returns false if the kernel did not get the reply.
+  template <typename... Parameters>
+  bool reply(bool (KernelChannel::*function)(RequestHandle, Parameters...),
+             std::type_identity_t<Parameters>... arguments) {
+    return request_ != nullptr &&
+           (context_.channel.*function)(std::exchange(request_, nullptr), arguments...);
+  }
+  // Replies to a read. If `may_suspend`, the copy into the caller's memory may run on another thread.
+  Task<> reply_with_data(ByteChain data, bool may_suspend);
+  // Any reply to an asynchronous read locks the buffer's pages. If those are a mapping of this mount, an
+  // invalidation keeps them locked until the loop has answered their write-back. After this call a helper
+  // thread therefore sends an error reply.
+  void mark_as_direct_read() { is_direct_read_ = true; }
+  // Replies to a direct read whose buffer may be a mapping of this mount.
+  Task<> reply_on_helper_thread(ByteChain data);
+  // From now on the caller waits for the handler's reply. Returns false if it has stopped waiting.
+  bool ignore_interrupts();
+  void count_written_bytes(uint64_t byte_count) { written_bytes_ += byte_count; }
+  // Replies with the errno value of `status`, unless a reply was sent.
+  void finish(const Status& status);
+  // Returns the error for a request that the mount does not serve. The caller gets only EACCES.
+  Error log_refusal(std::string cause) const;
+
+  // Lets a signal that the caller handles end the wait too, with EINTR. Not for requests that change
+  // something: programs repeat a call after EINTR, or take it for success if the call is close(2).
+  void mark_as_repeatable() { kind_ = Kind::kRepeatable; }
+  // Only a signal that ends the process ends the wait. The kernel turns any error of a page fault into
+  // EFAULT or SIGBUS.
+  void mark_as_page_fault() { kind_ = Kind::kPageFault; }
+  // For a request that only takes or releases locks from now on. With `is_lock_wait`, any signal ends the
+  // wait.
+  void mark_as_lock_change(bool is_lock_wait);
+  // True once the caller cannot get the handler's result: it is being killed, or has got EINTR.
+  bool is_abandoned() const { return is_abandoned_; }
+  // Returns the result of `task`, or cancels it and returns kInterrupted when the caller gets any signal.
+  Task<Status> run_until_interrupted(Task<Status> task);
+  // The same once is_abandoned() holds.
+  Task<Status> run_until_abandoned(Task<Status> task) {
+    return run_until_set(std::move(task), is_abandoned_);
+  }
+  // close(2) returns before the release of its lost lock, which would fail the process's next call.
+  Task<Status> wait_for_lost_lock_releases();
+
+ private:
+  enum class Kind : uint8_t { kChange, kRepeatable, kPageFault, kLockChange, kLockWait };
+
+  Task<Status> run_until_set(Task<Status> task, const bool& should_cancel);
+  Credentials get_user_credentials() const;
+  void log_failure(const Error& error) const;
+  void reply_with_error(int error_number);
+  void mark_as_abandoned();
+  void finish_abandoned_change();
+  void handle_interrupt() override;
+  void resolve_node_move();
+  Task<> abandon_after_interrupt();
+
+  RequestHandle request_;  // Null once the reply is sent.
+  MountContext& context_;
+  const NodeId node_id_;
+  const pid_t thread_id_;
+  const uint32_t user_id_;
+  const uint32_t group_id_;
+  std::shared_ptr<LoadRecorder::Caller> load_caller_;  // Null if the request does not count as load.
+  TimePoint start_time_ = get_time();
+  uint64_t read_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
+  Kind kind_ = Kind::kChange;
+  bool is_direct_read_ = false;
+  bool is_interrupted_ = false;
+  bool is_abandoned_ = false;
+  bool is_in_abandoned_nodes_ = false;
+  Condition state_changed_;
+  std::shared_ptr<Event> change_finished_;  // The entry in MountContext::abandoned_changes, or null.
+  TaskGroup interrupt_monitor_;
+};
+
+// A handler that names an inode needs it on its shard.
+template <typename Argument>
+Task<> finish_deferred_create(Client& client, Argument& argument) {
+  if constexpr (std::same_as<Argument, InodeId>) argument = co_await client.finish_create(argument);
+  co_return;
+}
+
+template <typename... Parameters>
+Task<> run_request(MountContext& context, KernelRequest kernel_request,
+                   Task<Status> (*handler)(Request&, Parameters...),
+                   std::type_identity_t<Parameters>... arguments) {
+  Request request(context, kernel_request);
+  if (request.get_context().lost_lock_release_count > 0) {
+    const Status status = co_await request.run_until_abandoned(request.wait_for_lost_lock_releases());
+    if (!status) co_return request.finish(status);
+  }
+  if (const auto create =
+          request.get_context().pending_creates.find_running_create(InodeId{request.get_node_id()}))
+    co_await create->finished.wait();
+  if (request.get_context().defers_creates)
+    (co_await finish_deferred_create(request.get_client(), arguments), ...);
+  request.finish(co_await handler(request, std::move(arguments)...));
+}
+
+}  // namespace ridge

@@ -1,0 +1,1 @@
+ridge_add_test(vfs ridge_vfs ridge_test_support)
