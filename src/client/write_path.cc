@@ -1,7 +1,6 @@
 #include "client/write_path.h"
 
 #include "protocol/mirror_messages.h"
-#include "protocol/writer_resync_messages.h"
 
 namespace ridge {
 namespace {
@@ -9,12 +8,6 @@ namespace {
 // Grants that are not released in this time expire.
 constexpr Duration kReleaseTimeout = 2s;
 constexpr Duration kMapRefreshTimeout = 2s;
-
-WriteShapeOptions get_write_shape(const ConnectionOptions& options) {
-  WriteShapeOptions shape = options.write_shape;
-  if (options.key.identity.role < CommitRedundancyRequest::kMinimumRole) shape.resync_buffer_bytes = 0;
-  return shape;
-}
 
 bool is_grant_lost(ErrorCode code) {
   return code == ErrorCode::kGrantClosed || code == ErrorCode::kSessionExpired;
@@ -84,7 +77,7 @@ bool have_mirrors_changed(const FileLayout& old_layout, const FileLayout& new_la
 bool should_store_again(ErrorCode code) { return code == ErrorCode::kConflict || is_grant_lost(code); }
 
 WritePath::WritePath(ShardCaller& caller, NamespaceClient& names, const ConnectionOptions& options)
-    : caller_(caller), names_(names), chunk_writer_(caller.get_connection(), get_write_shape(options)) {}
+    : caller_(caller), names_(names), chunk_writer_(caller.get_connection(), options.write_shape) {}
 
 GrantPool& WritePath::get_grant_pool(ShardId shard_id) {
   std::unique_ptr<GrantPool>& pool = grant_pools_[shard_id];

@@ -20,10 +20,11 @@ struct ChunkRedundancy {
 // Attaches each chunk's redundancy, unless the chunk has changed since or resync is paused. The shard does
 // whatever remains, so there is nothing to report. Its sequence number is zero, and it is safe to retry.
 //
-// It checks no permissions, so it is for keys that may change every file.
+// It affects only the claims and the writes of the sender's session, whose commits were checked for
+// permission.
 struct CommitRedundancyRequest {
   static constexpr MethodId kMethod = 511;
-  static constexpr Role kMinimumRole = Role::kMount;
+  static constexpr Role kMinimumRole = Role::kUser;
   using Reply = EmptyReply;
 
   RequestHeader header;

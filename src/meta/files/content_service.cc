@@ -228,7 +228,7 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
   if (options.is_closing && layout.truncating_session_id == session_id) editor.set_truncating_session({});
   state_.claim_blobs(transaction, blobs);
   state_.pacer.record_commit(deferred_bytes);
-  for (const ChunkIndex index : claimed_indexes) state_.claims.add_claim(inode.id, index);
+  for (const ChunkIndex index : claimed_indexes) state_.claims.add_claim(inode.id, index, session_id);
   const bool was_queued = inode.contents.queue_entry.has_value();
   edit.finish(get_write_queue_update(inode));
   if (!was_queued && !blobs.empty() && is_file_protected(layout)) edit.record_exposure(0s);

@@ -118,6 +118,11 @@ void GrantTable::close_expired_grants(Transaction& transaction) {
       transaction, [&](const OpenGrant& grant) { return grant.expiry_time <= now && grant.pin_count == 0; });
 }
 
+bool GrantTable::is_in_open_grant(SessionId session_id, BlobId blob_id) const {
+  const auto entry = open_grants_.find(get_grant_id(blob_id));
+  return entry != open_grants_.end() && entry->second.session_id == session_id;
+}
+
 Status GrantTable::check_claim(SessionId session_id, std::span<const BlobRef> blobs) const {
   for (size_t index = 0; index < blobs.size(); ++index) {
     const BlobId blob_id = blobs[index].blob_id;

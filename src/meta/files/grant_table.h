@@ -48,6 +48,7 @@ class GrantTable {
   // Every grant that is opened from now on has at least this id.
   GrantId get_next_grant_id() const;
 
+  bool is_in_open_grant(SessionId session_id, BlobId blob_id) const;
   // Succeeds if `blobs`, which are sorted by id, are distinct and unused blobs of the session's open grants.
   Status check_claim(SessionId session_id, std::span<const BlobRef> blobs) const;
   // The blob passed check_claim() in this transaction.

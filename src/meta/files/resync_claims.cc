@@ -13,11 +13,11 @@ constexpr Duration kExpirySlack = 50ms;
 
 }  // namespace
 
-void ResyncClaims::add_claim(InodeId inode_id, ChunkIndex index) {
+void ResyncClaims::add_claim(InodeId inode_id, ChunkIndex index, SessionId session_id) {
   if (expiries_.size() + released_inode_ids_.size() >= kMaxFileCount) return;
   const auto [entry, is_new] = files_.try_emplace(inode_id);
   FileClaims& claims = entry->second;
-  if (claims.indexes.size() < kMaxClaimsPerFile) claims.indexes.push_back(index);
+  if (claims.chunks.size() < kMaxClaimsPerFile) claims.chunks.push_back({index, session_id});
   if (!is_new) return;
   claims.start_time = get_time();
   claims.expiry_time = claims.start_time + timeout_;
@@ -25,22 +25,29 @@ void ResyncClaims::add_claim(InodeId inode_id, ChunkIndex index) {
   expiries_.emplace_back(claims.expiry_time, inode_id);
 }
 
-void ResyncClaims::renew_claims(InodeId inode_id) {
+void ResyncClaims::renew_claims(InodeId inode_id, SessionId session_id) {
   const auto entry = files_.find(inode_id);
   if (entry == files_.end() || expiries_.size() >= kMaxFileCount) return;
   if (get_time() - entry->second.start_time > kMaxClaimAge) return;
+  if (std::ranges::count(entry->second.chunks, session_id, &Claim::session_id) == 0 &&
+      !RIDGE_IS_BUG_PLANTED("any-session-renews-claims"))
+    return;
+  // Otherwise the renewals of one file could fill `expiries_`.
+  if (get_time() + timeout_ < entry->second.expiry_time + kExpirySlack) return;
   RIDGE_RECORD_BRANCH("resync claim renewed");
   entry->second.expiry_time = get_time() + timeout_;
   expiries_.emplace_back(entry->second.expiry_time, inode_id);
 }
 
-void ResyncClaims::release_claim(InodeId inode_id, ChunkIndex index, bool is_file_queued) {
+void ResyncClaims::release_claim(InodeId inode_id, ChunkIndex index, SessionId session_id,
+                                 bool is_file_queued) {
   const auto entry = files_.find(inode_id);
   if (entry == files_.end()) return;
   FileClaims& claims = entry->second;
-  if (const auto* claim = std::ranges::find(claims.indexes, index); claim != claims.indexes.end())
-    claims.indexes.erase(claim);
-  if (!claims.indexes.empty() && is_file_queued) return;
+  if (const auto* claim = std::ranges::find(claims.chunks, Claim{index, session_id});
+      claim != claims.chunks.end())
+    claims.chunks.erase(claim);
+  if (!claims.chunks.empty() && is_file_queued) return;
   if (claims.is_postponed && is_file_queued) {
     released_inode_ids_.push_back(inode_id);
     file_released_.notify_all();
@@ -50,7 +57,7 @@ void ResyncClaims::release_claim(InodeId inode_id, ChunkIndex index, bool is_fil
 
 bool ResyncClaims::is_claimed(InodeId inode_id, ChunkIndex index) const {
   const auto entry = files_.find(inode_id);
-  return entry != files_.end() && std::ranges::count(entry->second.indexes, index) > 0;
+  return entry != files_.end() && std::ranges::count(entry->second.chunks, index, &Claim::index) > 0;
 }
 
 bool ResyncClaims::postpone_file(InodeId inode_id) {

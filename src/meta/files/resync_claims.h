@@ -20,10 +20,11 @@ class ResyncClaims {
       : timeout_(timeout), file_released_(file_released) {}
 
   // Has no effect if the table is full.
-  void add_claim(InodeId inode_id, ChunkIndex index);
-  void renew_claims(InodeId inode_id);
-  // `is_file_queued` says whether the file still needs work.
-  void release_claim(InodeId inode_id, ChunkIndex index, bool is_file_queued);
+  void add_claim(InodeId inode_id, ChunkIndex index, SessionId session_id);
+  // Has no effect unless the session has a claim on the file.
+  void renew_claims(InodeId inode_id, SessionId session_id);
+  // Leaves the claims of other sessions. `is_file_queued` says whether the file still needs work.
+  void release_claim(InodeId inode_id, ChunkIndex index, SessionId session_id, bool is_file_queued);
   bool is_claimed(InodeId inode_id, ChunkIndex index) const;
 
   // Returns true if the file has claims. pop_file() then returns it once they have ended.
@@ -33,10 +34,17 @@ class ResyncClaims {
   void expire_claims();
 
  private:
+  struct Claim {
+    ChunkIndex index = 0;
+    SessionId session_id{};
+
+    bool operator==(const Claim&) const = default;
+  };
+
   struct FileClaims {
     TimePoint start_time;
     TimePoint expiry_time;
-    absl::InlinedVector<ChunkIndex, 1> indexes;  // One for each claim, so a chunk may appear twice.
+    absl::InlinedVector<Claim, 1> chunks;  // A chunk may appear twice.
     bool is_postponed = false;
   };
 

@@ -23,6 +23,14 @@ void WriterResyncService::add_handlers(RpcService& service) {
 }
 
 void WriterResyncService::attach_redundancy(RequestContext& context, Inode& inode, ChunkWrite write) {
+  // The editor requires these blobs in the file. Only a commit of this session can have put them there, and
+  // that has passed the permission checks.
+  const auto is_own_blob = [&](const BlobRef& blob) {
+    return state_.grants.is_in_open_grant(context.session_id, blob.blob_id);
+  };
+  if (!std::ranges::all_of(write.layer.units, is_own_blob) &&
+      !RIDGE_IS_BUG_PLANTED("redundancy-for-another-session"))
+    return;
   const std::vector<BlobRef> blobs = list_redundant_blobs(write);
   const ClusterMap& map = state_.map_tracker.update_map(context.transaction);
   // A late blob is left to resync, so that no request for the other chunks waits for its target.
@@ -58,13 +66,17 @@ Task<Result<EmptyReply>> WriterResyncService::commit_redundancy(const Identity& 
   }
   co_await state_.leadership.wait_for_capacity();
   co_return co_await state_.shard.run_read<EmptyReply>(
-      identity, request.header, {}, [&](RequestContext& context) {
-        for (const InodeId inode_id : request.renewed_inode_ids) state_.claims.renew_claims(inode_id);
+      identity, request.header, {}, [&](RequestContext& context) -> Result<EmptyReply> {
+        // This refuses the session of another key.
+        RIDGE_TRY(state_.shard.activate_session(context));
+        for (const InodeId inode_id : request.renewed_inode_ids)
+          state_.claims.renew_claims(inode_id, context.session_id);
         for (auto& [inode_id, write] : request.chunks) {
           const ChunkIndex index = write.index;
           std::optional<Inode> inode = state_.find_file(context.transaction, inode_id);
           if (inode) attach_redundancy(context, *inode, std::move(write));
-          state_.claims.release_claim(inode_id, index, inode && inode->contents.queue_entry);
+          state_.claims.release_claim(inode_id, index, context.session_id,
+                                      inode && inode->contents.queue_entry);
         }
         return EmptyReply();
       });

@@ -44,6 +44,12 @@ class WriterResync : public ClientFixture {
     co_return inode_id;
   }
 
+  Task<Result<std::unique_ptr<Client>>> connect_user(uint32_t user_id) {
+    const Identity identity{
+        .key_id = user_id, .role = Role::kUser, .user_id = user_id, .group_ids = {user_id}};
+    return Client::connect({.connection = cluster.get_connection_options(identity)});
+  }
+
   Task<bool> is_protected(InodeId inode_id) {
     const Result<GetLayoutReply> reply = co_await get_layout(inode_id);
     EXPECT_OK(reply);
@@ -186,18 +192,25 @@ SIMULATION_TEST_F(WriterResync, StartsOnlyAFewCopiesOfASuddenBurst) {
   EXPECT_THAT(co_await count_server_tasks(), testing::AllOf(testing::Gt(0U), testing::Lt(4U)));
 }
 
-SIMULATION_TEST_F(WriterResync, LeavesEverythingToTheServersWithoutMemoryOrTrust) {
+SIMULATION_TEST_F(WriterResync, LeavesEverythingToTheServersWithoutMemory) {
   CO_ASSERT_OK(co_await start());
-  ConnectionOptions small_buffer_options = cluster.get_connection_options();
-  small_buffer_options.write_shape.resync_buffer_bytes = data.size() / 5;
-  uint64_t file_count = 0;
-  for (const ConnectionOptions& options :
-       {small_buffer_options, cluster.get_connection_options({.role = Role::kUser, .group_ids = {0}})}) {
-    CO_ASSERT_ASSIGN(client, co_await Client::connect({.connection = options}));
-    co_await put_data(std::to_string(++file_count), kNarrowParity);
-    CO_ASSERT_OK(co_await wait_until_protected());
-    EXPECT_EQ(co_await count_server_tasks(), file_count);
-  }
+  ConnectionOptions options = cluster.get_connection_options();
+  options.write_shape.resync_buffer_bytes = data.size() / 5;
+  CO_ASSERT_ASSIGN(client, co_await Client::connect({.connection = options}));
+  co_await put_data("a", kNarrowParity);
+  CO_ASSERT_OK(co_await wait_until_protected());
+  EXPECT_EQ(co_await count_server_tasks(), 1U);
+}
+
+SIMULATION_TEST_F(WriterResync, ProtectsTheFilesOfAUserKeyWithoutServerTasks) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_OK(co_await client->set_attributes(root_user, kRootInode, {.mode = 0777}));
+  CO_ASSERT_ASSIGN(client, co_await connect_user(1001));
+  const InodeId claimed_id = co_await put_claimed_file();
+  const InodeId parity_id = co_await put_data("parity", kNarrowParity);
+  co_await sleep_for(1s);
+  for (const InodeId inode_id : {claimed_id, parity_id}) co_await check_mirrors(inode_id);
+  EXPECT_EQ(co_await count_server_tasks(), 0U);
 }
 
 // Stores chunks as a writer does, and lets the test change what is sent to the shard.
@@ -388,6 +401,24 @@ SIMULATION_TEST_F(FaultyWriter, UserKeyCannotPassOtherBytesWithTheSameChecksum) 
   last_put.data = to_chain(data);
   EXPECT_ERROR(co_await client->get_connection().call_target(copy.target_id, last_put),
                ErrorCode::kAlreadyExists);
+}
+
+SIMULATION_TEST_F(FaultyWriter, UserKeyCannotEndTheClaimOrUseTheSessionOfAnother) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_ASSIGN(const auto user, co_await connect_user(1001));
+  CO_ASSERT_ASSIGN(const ChunkWrite write, co_await store_with_redundancy(data, kTwoMirrors));
+  CO_ASSERT_ASSIGN(const InodeId inode_id, co_await commit_first_copy(write));
+  const ShardId shard_id = get_shard_id(inode_id);
+  CommitRedundancyRequest request{.chunks = {{inode_id, write}}};
+  CO_ASSERT_OK(co_await user->get_shard_caller().call_read(shard_id, request));
+  request.header.session_id = client->get_shard_caller().get_session_id();
+  EXPECT_ERROR(co_await user->get_connection().call_shard(shard_id, request), ErrorCode::kPermissionDenied);
+  co_await sleep_for(FileOptions().claim_timeout / 2);
+  EXPECT_FALSE(co_await is_protected(inode_id));
+
+  co_await commit_redundancy(inode_id, write);
+  co_await check_mirrors(inode_id);
+  EXPECT_EQ(co_await count_server_tasks(), 0U);
 }
 
 SIMULATION_TEST_F(FaultyWriter, CannotRenewItsClaimForEver) {
