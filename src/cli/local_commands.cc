@@ -56,6 +56,8 @@ Status list_nodes(const GlobalOptions& global, const LocalArguments& arguments) 
                 {"address", format_address(node.address)},
                 {"data_directory", node.data_directory}};
     if (global.is_json) row["http_address"] = format_address(node.http_address);
+    if (global.is_json)
+      row["failure_domain"] = node.failure_domain.empty() ? Json() : Json(node.failure_domain);
     if (global.is_json) row["log"] = node.log_path;
     rows.push_back(std::move(row));
   }
@@ -85,6 +87,8 @@ void add_up_options(CLI::App& command, LocalClusterOptions& options) {
                              const char* help) { add_count_option(command, name, count, 1, maximum, help); };
   add_count("--storage", options.storage_count, kMaxLocalStorageCount, "Storage servers (default: 12)");
   add_count("--meta", options.meta_count, kMaxLocalMetaCount, "Metadata nodes (default: 3)");
+  add_count("--domains", options.domain_count, kMaxLocalStorageCount,
+            "Failure domains rack-0, rack-1 and so on (default: one for each server)");
   add_count("--targets", options.targets_per_server, kMaxLocalTargetsPerServer,
             "Targets per server (default: 1)");
   add_count("--meta-threads", options.meta_thread_count, kMaxMetaThreadCount,

@@ -98,6 +98,7 @@ int main(int argument_count, char** arguments) {
   add_quota_commands(command_line);
   add_top_command(command_line);
   add_server_commands(command_line);
+  add_maintenance_commands(command_line);
   add_repair_commands(command_line);
   add_metadata_commands(command_line);
   add_backup_command(command_line);

@@ -7,6 +7,7 @@
 #include "cli/node_config_option.h"
 #include "cli/progress.h"
 #include "cli/replica_survey.h"
+#include "cli/server_selection.h"
 #include "cli/table.h"
 #include "cli/wait_report.h"
 #include "cluster/health.h"
@@ -19,8 +20,6 @@ namespace ridge {
 namespace {
 
 constexpr Duration kHealthPollInterval = 100ms;
-// The smallest group that keeps a majority without one of its members.
-constexpr size_t kMinRestartableReplicaCount = 3;
 
 struct OverrideArguments {
   std::string node_name;
@@ -74,16 +73,18 @@ Task<Result<ExitCode>> run_metadata_remove(std::shared_ptr<std::string> name, Cl
   co_return co_await run_metadata_wait(context);
 }
 
-Status check_majority_remains(const ClusterMap& map, const MetaNodeInfo& node) {
+// `name` is the node or the failure domain that has the metadata nodes `stopped_ids`.
+Status check_majority_remains(const ClusterMap& map, const std::vector<MetaNodeId>& stopped_ids,
+                              const std::string& name) {
   for (const ShardInfo& shard : map.shards) {
-    if (shard.replicas.size() >= kMinRestartableReplicaCount ||
-        std::ranges::count(shard.replicas, node.id) == 0)
-      continue;
+    const size_t stopped_count = std::ranges::count_if(
+        shard.replicas, [&](MetaNodeId id) { return std::ranges::count(stopped_ids, id) > 0; });
+    if (shard.replicas.size() > 2 * stopped_count) continue;
     return make_error(
         ErrorCode::kRefused,
-        "metadata shard {} has {} replicas, so it is unavailable while {} is stopped; a rolling "
-        "restart needs {}",
-        shard.id, shard.replicas.size(), node.name, kMinRestartableReplicaCount);
+        "metadata shard {} has {} replicas, so it is unavailable while {} is stopped; stopping {} "
+        "of them needs {}",
+        shard.id, shard.replicas.size(), name, stopped_count, 2 * stopped_count + 1);
   }
   return {};
 }
@@ -95,21 +96,29 @@ Task<Result<WaitResult>> wait_for_redundancy(ClusterConnection& connection, Wait
   co_return co_await wait_for_resync(connection, std::move(options));
 }
 
-Task<Result<ExitCode>> run_wait_to_stop(std::shared_ptr<std::string> name, ClusterContext context) {
+Task<Result<ExitCode>> run_wait_to_stop(std::shared_ptr<ServerSelection> selection, ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
   const std::shared_ptr<const ClusterMap> map = connection.get_map();
+  if (selection->names.size() > 1)
+    co_return report_usage_error("wait-to-stop takes one NODE; use --domain for the servers of a rack");
+  std::vector<std::string> names = selection->names;
+  if (names.empty()) {
+    RIDGE_CO_ASSIGN(names, resolve_selection(*map, *selection));
+  }
   // A host may run a metadata node and a storage server with one name, and a removed node may have joined
   // again.
-  bool is_meta_node = false;
+  std::vector<MetaNodeId> meta_node_ids;
   for (const MetaNodeInfo& node : map->meta_nodes) {
-    if (node.name != *name) continue;
-    is_meta_node = true;
-    RIDGE_CO_TRY(check_majority_remains(*map, node));
+    if (std::ranges::count(names, node.name) > 0) meta_node_ids.push_back(node.id);
   }
-  if (!check_server_name(*map, *name)) {
+  RIDGE_CO_TRY(check_majority_remains(*map, meta_node_ids,
+                                      selection->names.empty() ? selection->domain_name : names.front()));
+  const bool is_meta_node = !meta_node_ids.empty();
+  if (!check_server_name(*map, names.front())) {
     if (is_meta_node) co_return co_await run_metadata_wait(context);
     co_return make_error(ErrorCode::kNotFound,
-                         "no node is named {:?}; see 'ridge server list' and 'ridge metadata list'", *name);
+                         "no node is named {:?}; see 'ridge server list' and 'ridge metadata list'",
+                         names.front());
   }
   if (is_meta_node) RIDGE_CO_TRY(co_await wait_for_metadata_health(connection, context.deadline));
   co_return co_await run_cluster_wait(wait_for_redundancy, context);
@@ -222,10 +231,11 @@ void add_metadata_commands(CommandLine& command_line) {
       "metadata replicas", "Show each replica, and the nodes that it waits for; needs no leader",
       [](const GlobalOptions& global) { return RealRuntime().run(print_replicas(global)); });
   add_override_command(command_line);
-  add_waiting_command(command_line, "wait-to-stop", "Wait until a node can be stopped without an outage",
-                      std::bind_front(run_wait_to_stop, name))
-      .add_option("NODE", *name, "Metadata node or storage server")
-      ->required();
+  const auto selection = std::make_shared<ServerSelection>();
+  CLI::App& wait_to_stop = add_waiting_command(
+      command_line, "wait-to-stop", "Wait until a node or a failure domain can be stopped without an outage",
+      std::bind_front(run_wait_to_stop, selection));
+  add_selection_options(wait_to_stop, *selection, "One metadata node or storage server");
 }
 
 }  // namespace ridge

@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/progress.h"
+#include "cli/server_selection.h"
 #include "cli/table.h"
 #include "cli/wait_report.h"
 #include "cluster/operator_command.h"
@@ -14,7 +15,8 @@ namespace ridge {
 namespace {
 
 struct ServerArguments {
-  std::vector<std::string> names;
+  ServerSelection selection;
+  std::vector<std::string> names;  // Those of `selection`, once the command has resolved it.
   uint32_t target_id = 0;
   std::string name;
   std::string directory;
@@ -25,7 +27,7 @@ Task<Result<ExitCode>> run_server_list(std::shared_ptr<ServerArguments> argument
   RIDGE_CO_ASSIGN(const ClusterView status, co_await fetch_cluster_view(context.session.get_connection()));
   std::vector<Json> rows =
       arguments->should_list_targets ? list_target_rows(status) : list_server_rows(status);
-  for (const std::string& name : arguments->names) RIDGE_CO_TRY(check_server_name(status.map, name));
+  RIDGE_CO_ASSIGN(arguments->names, resolve_selection(status.map, arguments->selection));
   const auto get_name = [](const Json& row) -> const std::string& {
     return row["name"].get_ref<const std::string&>();
   };
@@ -42,8 +44,6 @@ Task<Result<ExitCode>> run_server_list(std::shared_ptr<ServerArguments> argument
 
 Task<Status> send_server_action(ClusterConnection& connection, ServerAction action,
                                 const ServerArguments& arguments, uint64_t evacuated_epoch = 0) {
-  for (const std::string& name : arguments.names)
-    RIDGE_CO_TRY(check_server_name(*connection.get_map(), name));
   for (const std::string& name : arguments.names) {
     RIDGE_CO_TRY(co_await send_operator_command(
         connection, ChangeServerRequest{.server_name = name,
@@ -64,6 +64,7 @@ Task<Result<WaitResult>> remove_after_drain(std::shared_ptr<ServerArguments> arg
 
 Task<Result<ExitCode>> remove_servers(std::shared_ptr<ServerArguments> arguments, ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
+  RIDGE_CO_ASSIGN(arguments->names, resolve_selection(*connection.get_map(), arguments->selection));
   RIDGE_CO_TRY(co_await send_server_action(connection, ServerAction::kDrain, *arguments));
   RIDGE_CO_TRY(co_await connection.refresh_map());
   const uint64_t map_epoch = connection.get_map()->epoch;
@@ -79,7 +80,9 @@ Task<Result<ExitCode>> change_disk(decltype(&attach_disk) change, std::shared_pt
 
 Task<Result<ExitCode>> change_servers(ServerAction action, std::shared_ptr<ServerArguments> arguments,
                                       ClusterContext context) {
-  RIDGE_CO_TRY(co_await send_server_action(context.session.get_connection(), action, *arguments));
+  ClusterConnection& connection = context.session.get_connection();
+  RIDGE_CO_ASSIGN(arguments->names, resolve_selection(*connection.get_map(), arguments->selection));
+  RIDGE_CO_TRY(co_await send_server_action(connection, action, *arguments));
   if (context.is_json) {
     context.output.write_json({{"result", "ok"}, {"servers", arguments->names}});
   } else if (action != ServerAction::kEnable) {
@@ -129,15 +132,18 @@ void add_server_commands(CommandLine& command_line) {
   command_line.add_group("server", "Inspect and retire storage servers");
   CLI::App& list = add_recovery_command(command_line, "server list", "List the servers",
                                         std::bind_front(run_server_list, arguments));
-  list.add_option("NODE", arguments->names, "Only these servers");
+  add_selection_options(list, arguments->selection, "Only these servers", /*is_required=*/false);
   list.add_flag("--targets", arguments->should_list_targets, "One line for each target");
 
+  const auto add_operands = [&](CLI::App& command) {
+    CLI::Option* domain = add_selection_options(command, arguments->selection, "Servers");
+    add_count_option(command, "--target", arguments->target_id, 1, UINT32_MAX, "Only the target with this id")
+        ->excludes(domain);
+  };
   const auto add_action = [&](const std::string& name, const char* description, ServerAction action) {
     CLI::App& command = add_recovery_command(command_line, "server " + name, description,
                                              std::bind_front(change_servers, action, arguments));
-    command.add_option("NODE", arguments->names, "Servers")->required();
-    add_count_option(command, "--target", arguments->target_id, 1, UINT32_MAX,
-                     "Only the target with this id");
+    add_operands(command);
   };
   add_action("drain", "Move all blobs to other servers, in the background", ServerAction::kDrain);
   add_action("fail", "Declare servers lost now, without the failure delay", ServerAction::kFail);
@@ -145,8 +151,7 @@ void add_server_commands(CommandLine& command_line) {
   CLI::App& remove = add_waiting_command(command_line, "server remove",
                                          "Drain servers, wait for that, and drop them from all reports",
                                          std::bind_front(remove_servers, arguments));
-  remove.add_option("NODE", arguments->names, "Servers")->required();
-  add_count_option(remove, "--target", arguments->target_id, 1, UINT32_MAX, "Only the target with this id");
+  add_operands(remove);
 
   command_line.add_group("disk", "Replace one disk of a running storage server");
   const auto add_disk_command = [&](const std::string& name, const char* description, auto change) {

@@ -37,7 +37,7 @@ std::string format_status(const Json& status) {
       "unprotected  {} files, {}; the oldest has waited {} s\n"
       "resync       {} files queued, {} cannot be placed; {}\n"
       "damaged      {} files degraded, {} unavailable, {} lost, {} with a failed save\n"
-      "servers      {}; down: {}; failed: {}; slow: {}; half-connected: {}\n{}"
+      "servers      {}; down: {}; failed: {}; slow: {}; half-connected: {}; in maintenance: {}\n{}"
       "metadata     down: {}; low on disk space: {}; shards that do not answer: {}\n"
       "space        {} of files, {} stored, {} available\n",
       get_text("summary"), get_text("unprotected_file_count"), get_text("unprotected_bytes"),
@@ -45,9 +45,9 @@ std::string format_status(const Json& status) {
       progress, get_text("degraded_file_count"), get_text("unavailable_file_count"),
       get_text("lost_file_count"), get_text("failed_save_file_count"), get_text("server_count"),
       get_text("down_servers"), get_text("failed_servers"), get_text("slow_servers"),
-      get_text("half_connected_servers"), disk_lines, get_text("down_meta_nodes"),
-      get_text("low_space_meta_nodes"), get_text("unavailable_shards"), get_text("logical_bytes"),
-      get_text("stored_bytes"), get_text("available_bytes"));
+      get_text("half_connected_servers"), get_text("maintenance_servers"), disk_lines,
+      get_text("down_meta_nodes"), get_text("low_space_meta_nodes"), get_text("unavailable_shards"),
+      get_text("logical_bytes"), get_text("stored_bytes"), get_text("available_bytes"));
 }
 
 Task<Result<ExitCode>> fetch_status(Json& status, ClusterContext context) {

@@ -121,6 +121,7 @@ Result<LocalClusterState> load_cluster_state(const std::string& directory) {
                       get_state_path(directory), version, kStateVersion);
   }
   reader->read_count("targets_per_server", state.targets_per_server, 1, kMaxLocalTargetsPerServer);
+  reader->read_count("domain_count", state.domain_count, 0, kMaxLocalStorageCount);
   reader->read_addresses("storage", state.storage_addresses);
   RIDGE_TRY(reader->finish());
   RIDGE_ASSIGN(state.config, load_node_config(directory + "/" + kNodeConfigName));
@@ -130,24 +131,34 @@ Result<LocalClusterState> load_cluster_state(const std::string& directory) {
 Status save_cluster_state(const std::string& directory, const LocalClusterState& state) {
   return replace_private_file(
       get_state_path(directory),
-      fmt::format("# Written by 'ridge local up'.\nversion = {}\ntargets_per_server = {}\nstorage = {}\n",
-                  kStateVersion, state.targets_per_server, quote_addresses(state.storage_addresses)));
+      fmt::format("# Written by 'ridge local up'.\nversion = {}\ntargets_per_server = {}\n"
+                  "domain_count = {}\nstorage = {}\n",
+                  kStateVersion, state.targets_per_server, state.domain_count,
+                  quote_addresses(state.storage_addresses)));
 }
 
 Result<LocalClusterState> create_cluster_directory(const std::string& directory,
                                                    const LocalClusterOptions& options) {
   const uint32_t meta_count = options.meta_count.value_or(kDefaultMetaCount);
-  LocalClusterState state{.targets_per_server = options.targets_per_server.value_or(1)};
+  LocalClusterState state{.targets_per_server = options.targets_per_server.value_or(1),
+                          .domain_count = options.domain_count.value_or(0)};
+  const uint32_t storage_count =
+      options.storage_count.value_or(std::max(kDefaultStorageCount, state.domain_count));
+  if (state.domain_count > storage_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--domains {}: each failure domain needs a server, but --storage is {}",
+                      state.domain_count, storage_count);
+  }
   NodeConfig& config = state.config;
   config.root.failure_delay = config.root.meta_failure_delay = kDefaultFailureDelay;
-  config.format.domain_count = options.storage_count.value_or(kDefaultStorageCount);
+  config.format.domain_count = options.domain_count.value_or(storage_count);
   config.format.thread_count = options.meta_thread_count.value_or(choose_meta_thread_count(meta_count));
-  const uint64_t target_count = uint64_t{config.format.domain_count} * state.targets_per_server;
+  const uint64_t target_count = uint64_t{storage_count} * state.targets_per_server;
   config.target.cache_bytes =
       std::clamp(kTotalCacheBytes / target_count, kMinDefaultTargetCacheBytes, kMaxDefaultTargetCacheBytes);
   config.format.shard_count = options.shard_count.value_or(0);
   apply_node_options(options, config);
-  RIDGE_TRY(add_nodes(choose_loopback_host(), meta_count, config.format.domain_count, state));
+  RIDGE_TRY(add_nodes(choose_loopback_host(), meta_count, storage_count, state));
   config.format.meta_nodes = make_initial_meta_nodes(config.node.meta_addresses);
   RIDGE_TRY(complete_format(config.format));
   for (const LocalNode& node : list_local_nodes(directory, state)) {
@@ -171,6 +182,7 @@ Result<LocalClusterState> update_cluster_directory(const std::string& directory,
   const size_t storage_count = state.storage_addresses.size();
   RIDGE_TRY(check_not_fewer("--meta", options.meta_count, meta_count));
   RIDGE_TRY(check_not_fewer("--storage", options.storage_count, storage_count));
+  RIDGE_TRY(check_unchanged("--domains", options.domain_count, state.domain_count));
   RIDGE_TRY(check_unchanged("--targets", options.targets_per_server, state.targets_per_server));
   RIDGE_TRY(check_unchanged("--meta-threads", options.meta_thread_count, config.format.thread_count));
   RIDGE_TRY(check_unchanged("--shards", options.shard_count, config.format.shard_count));
@@ -203,6 +215,8 @@ std::vector<LocalNode> list_local_nodes(const std::string& directory, const Loca
   }
   for (size_t index = 0; index < state.storage_addresses.size(); ++index) {
     add_node(fmt::format("storage-{}", index), NodeRole::kStorage, state.storage_addresses[index]);
+    nodes.back().failure_domain =
+        state.domain_count == 0 ? nodes.back().name : fmt::format("rack-{}", index % state.domain_count);
   }
   return nodes;
 }

@@ -15,6 +15,7 @@ struct LocalClusterState {
   NodeConfig config;
   std::vector<Address> storage_addresses;
   uint32_t targets_per_server = 1;
+  uint32_t domain_count = 0;  // Zero if each server is its own failure domain.
 };
 
 // Serializes changes to the cluster's files and processes, until the descriptor is closed.

@@ -21,6 +21,7 @@ inline constexpr uint32_t kMaxLocalTargetsPerServer = 64;
 struct LocalClusterOptions {
   std::optional<uint32_t> storage_count;          // 12. It can only grow.
   std::optional<uint32_t> meta_count;             // 3. It can only grow.
+  std::optional<uint32_t> domain_count;           // Each server is its own domain. Fixed at format time.
   std::optional<uint32_t> targets_per_server;     // 1. Fixed at format time.
   std::optional<uint32_t> meta_thread_count;      // By the core count. Fixed at format time.
   std::optional<uint32_t> shard_count;            // By the thread count. Fixed at format time.
@@ -41,6 +42,7 @@ struct LocalNode {
   std::string data_directory;
   std::string log_path;
   Address http_address;
+  std::string failure_domain;  // Empty for a metadata node.
 };
 
 // A cluster of detached processes on this machine, with all of its state in one directory. The processes run

@@ -43,6 +43,7 @@ constexpr ClusterMetric kClusterMetrics[] = {
     {"server_count", "ridge_cluster_servers", "Storage servers."},
     {"down_servers", "ridge_cluster_down_servers", "Storage servers with a target that is down."},
     {"failed_servers", "ridge_cluster_failed_servers", "Storage servers whose targets have all failed."},
+    {"maintenance_servers", "ridge_cluster_maintenance_servers", "Storage servers in maintenance."},
     {"failed_disks", "ridge_cluster_failed_disks", "Disks that do not work although their server runs."},
     {"slow_servers", "ridge_cluster_slow_servers", "Storage servers with a target that is slow."},
     {"half_connected_servers", "ridge_cluster_half_connected_servers",

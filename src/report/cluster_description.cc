@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "layout/writable_space.h"
+#include "protocol/maintenance_messages.h"
 #include "protocol/namespace_messages.h"
 #include "report/server_summary.h"
 
@@ -45,6 +46,8 @@ std::string summarize_safety(const Json& status) {
   if (!status.at("full_meta_nodes").empty()) text += "; a metadata disk is full, so new files are refused";
   if (!status.at("failed_disks").empty())
     text += fmt::format("; {} disks have failed", status.at("failed_disks").size());
+  if (!status.at("maintenance_servers").empty())
+    text += fmt::format("; {} servers are in maintenance", status.at("maintenance_servers").size());
   return status.at("resync_paused") && !problems.empty() ? text + "; resync is paused" : text;
 }
 
@@ -187,6 +190,11 @@ Task<Status> describe_cluster(ClusterConnection& connection, const ClusterView& 
   object.update(co_await describe_space(connection, cluster, counts));
   object["pending_deletion_count"] = counts.pending_deletion_count;
   object.update(describe_nodes(cluster));
+  RIDGE_CO_ASSIGN(const ListMaintenanceReply maintenance,
+                  co_await connection.call_shard(kRootShard, ListMaintenanceRequest()));
+  object["maintenance_servers"] = Json::array();
+  for (const MaintenanceEntry& server : maintenance.servers)
+    object["maintenance_servers"].push_back(server.server_name);
   object["summary"] = summarize_safety(object);
   co_return {};
 }

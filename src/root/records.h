@@ -45,6 +45,11 @@ struct ServerRecord {
   static constexpr char kKeyPrefix = 's';
 
   ServerInfo info;
+  // While it is positive, the failure delay fails none of the server's targets. It is saved in coarse steps.
+  Duration maintenance_time_left{};
+  uint64_t maintenance_command_epoch = 0;  // Of the last accepted SetMaintenanceRequest.
+
+  bool is_in_maintenance() const { return maintenance_time_left > Duration::zero(); }
 };
 
 struct TargetRecord {

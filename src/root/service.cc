@@ -1,11 +1,14 @@
 #include "root/service.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "protocol/session_messages.h"
 #include "root/format_upgrade.h"
 #include "root/key_registry.h"
 #include "root/load_registry.h"
+#include "root/maintenance_registry.h"
 #include "root/meta_membership.h"
 #include "root/revocation_recovery.h"
 #include "root/space_reserver.h"
@@ -34,6 +37,14 @@ Description describe_request(const ChangeServerRequest& request) {
                                                                  : "server fail";
   if (request.target_id == TargetId{}) return {action, request.server_name};
   return {action, fmt::format("--target {} {}", request.target_id, request.server_name)};
+}
+
+Description describe_request(const SetMaintenanceRequest& request) {
+  const std::string servers = request.domain_name.empty()
+                                  ? fmt::to_string(fmt::join(request.server_names, " "))
+                                  : "--domain " + request.domain_name;
+  if (request.duration == 0s) return {"maintenance stop", servers};
+  return {"maintenance start", fmt::format("--duration {}s {}", to_seconds(request.duration), servers)};
 }
 
 Description describe_request(const RemoveMetaNodeRequest& request) {
@@ -67,6 +78,8 @@ class RootService final : public LeaderService {
     add_handler(this, &RootService::report_restored_targets);
     add_handler(&membership_, &MetaMembership::register_node);
     add_audited_handler(&membership_, &MetaMembership::remove_node);
+    add_audited_handler(&maintenance_, &MaintenanceRegistry::set_maintenance);
+    add_handler(&maintenance_, &MaintenanceRegistry::list_maintenance);
     add_audited_handler(&keys_, &KeyRegistry::revoke_key);
     add_handler(&monitor_, &StorageMonitor::report_unreachable);
     add_handler(&space_reserver_, &SpaceReserver::report_space);
@@ -170,9 +183,10 @@ class RootService final : public LeaderService {
     }
     const std::set<TargetId> skipped_ids =
         co_await monitor_.refresh_targets(std::move(outdated_ids), request.should_skip_straggler);
-    GetClusterStatusReply reply{.map = state_.get_map_changes(0),
-                                .settings = state_.get_header().settings,
-                                .is_mass_outage = is_mass_outage(targets)};
+    GetClusterStatusReply reply{
+        .map = state_.get_map_changes(0),
+        .settings = state_.get_header().settings,
+        .is_mass_outage = is_mass_outage(targets, state_.get_records<ServerRecord>())};
     for (const TargetRecord& target : targets) reply.targets.push_back(monitor_.get_report(target.info.id));
     for (TargetReport& report : reply.targets) {
       if (skipped_ids.contains(report.id)) report.is_reachable = report.is_server_reachable = false;
@@ -214,6 +228,7 @@ class RootService final : public LeaderService {
   RootState state_;
   StorageMonitor monitor_;
   StorageRegistry registry_;
+  MaintenanceRegistry maintenance_{state_};
   SpaceReserver space_reserver_;
   MetaMembership membership_;
   AuditLog audit_log_;

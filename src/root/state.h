@@ -29,6 +29,9 @@ class RootState {
   const TargetRecord& get_target(TargetId id) const {
     return get_records<TargetRecord>()[to_integer(id) - 1];
   }
+  const ServerRecord& get_server(ServerId id) const {
+    return get_records<ServerRecord>()[to_integer(id) - 1];
+  }
   // Returns null for an unknown id.
   const MetaNodeRecord* find_meta_node(MetaNodeId id) const;
   const MetaNodeRecord& get_meta_node(MetaNodeId id) const { return *find_meta_node(id); }

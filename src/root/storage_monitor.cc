@@ -183,28 +183,37 @@ void StorageMonitor::put_target(TargetRecord target, std::string_view reason) {
   const std::string_view state_name = get_state_name(info);
   if (state_name != get_state_name(state_.get_target(info.id).info)) {
     spdlog::log(state_name == "up" ? spdlog::level::info : spdlog::level::warn, "target {} of {} is {}: {}",
-                info.id, state_.get_records<ServerRecord>()[to_integer(info.server_id) - 1].info.name,
-                state_name, reason);
+                info.id, state_.get_server(info.server_id).info.name, state_name, reason);
   }
   state_.put_record(std::move(target));
 }
 
 Task<> StorageMonitor::run_failure_timer() {
   const auto is_down = [](const TargetRecord& target) { return target.info.state == TargetState::kDown; };
+  const auto is_in_maintenance = [&](const TargetRecord& target) {
+    return state_.get_server(target.info.server_id).is_in_maintenance();
+  };
   for (;;) {
     // It counts intervals rather than reading the clock, so a stall of this process adds no time.
     co_await sleep_for(kFailureTimerInterval);
     const std::vector<TargetRecord>& targets = state_.get_records<TargetRecord>();
     if (std::ranges::none_of(targets, is_down)) continue;
-    const Duration step = kFailureTimerInterval / (is_mass_outage(targets) ? kMassOutageDelayFactor : 1);
+    const Duration step =
+        kFailureTimerInterval /
+        (is_mass_outage(targets, state_.get_records<ServerRecord>()) ? kMassOutageDelayFactor : 1);
     for (const TargetRecord& current_target : targets) {
       Observation& observation = get_observation(current_target.info.id);
       if (!is_down(current_target) || observation.failed_probe_count == 0) continue;
-      observation.unsaved_down_duration += step;
-      if (observation.unsaved_down_duration < options_.failure_delay / kDownDurationStepCount) continue;
+      if (current_target.down_duration < options_.failure_delay) {
+        observation.unsaved_down_duration += step;
+        if (observation.unsaved_down_duration < options_.failure_delay / kDownDurationStepCount) continue;
+      } else if (is_in_maintenance(current_target)) {
+        continue;
+      }
       TargetRecord target = current_target;
       target.down_duration += std::exchange(observation.unsaved_down_duration, {});
-      if (target.down_duration >= options_.failure_delay) mark_target_failed(target);
+      if (target.down_duration >= options_.failure_delay && !is_in_maintenance(target))
+        mark_target_failed(target);
       put_target(std::move(target), "it was down for the failure delay");
     }
     state_.commit_without_waiting();

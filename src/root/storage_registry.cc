@@ -297,7 +297,10 @@ std::vector<TargetId> StorageRegistry::apply_registration(const RegisterTargetsR
                           .domain_id = get_domain_id(request.domain_name),
                           .domain_name = request.domain_name,
                           .max_format_version = request.max_format_version};
-  state_.put_record(ServerRecord{server});
+  const ServerRecord* known_server = state_.find_server(request.server_name);
+  ServerRecord record = known_server != nullptr ? *known_server : ServerRecord();
+  record.info = server;
+  state_.put_record(std::move(record));
 
   std::vector<TargetId> ids;
   for (const TargetRegistration& registration : request.targets) {

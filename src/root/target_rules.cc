@@ -85,12 +85,14 @@ void apply_server_action(TargetRecord& target, ServerAction action, bool is_reac
   update_draining(target);
 }
 
-bool is_mass_outage(const std::vector<TargetRecord>& targets) {
+bool is_mass_outage(const std::vector<TargetRecord>& targets, const std::vector<ServerRecord>& servers) {
   absl::flat_hash_set<DomainId> used_domains;
   absl::flat_hash_set<DomainId> down_domains;
   for (const TargetRecord& target : targets) {
     if (target.info.state != TargetState::kFailed) used_domains.insert(target.info.domain_id);
-    if (target.info.state == TargetState::kDown) down_domains.insert(target.info.domain_id);
+    if (target.info.state == TargetState::kDown &&
+        !servers[to_integer(target.info.server_id) - 1].is_in_maintenance())
+      down_domains.insert(target.info.domain_id);
   }
   return down_domains.size() > std::max<size_t>(2, used_domains.size() / 4);
 }

@@ -18,7 +18,7 @@ void declare_target_lost(TargetRecord& target);
 void apply_server_action(TargetRecord& target, ServerAction action, bool is_reachable);
 
 // True if more than two failure domains, and more than a quarter of those in use, have a target that is
-// kDown.
-bool is_mass_outage(const std::vector<TargetRecord>& targets);
+// kDown and whose server is not in maintenance.
+bool is_mass_outage(const std::vector<TargetRecord>& targets, const std::vector<ServerRecord>& servers);
 
 }  // namespace ridge

@@ -36,7 +36,7 @@ def test_quick_start(tmp_path: Path) -> None:
 
 
 def test_runbook(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
-    cluster = start_cluster("--targets", 2, storage_count=5)
+    cluster = start_cluster("--targets", 2, "--domains", 5, storage_count=5)
     cluster.write_file("/file", b"contents")
     cluster.wait_for_resync()
     run_page("runbook.md", tmp_path, cluster.environment)

@@ -8,6 +8,7 @@
 #include "meta/files/failed_save_service.h"
 #include "meta/files/file_edit.h"
 #include "meta/files/health_scanner.h"
+#include "meta/files/maintenance_repairer.h"
 #include "meta/files/mirror_service.h"
 #include "meta/files/move_log.h"
 #include "meta/files/save_check_service.h"
@@ -34,6 +35,7 @@ class FileStore::Implementation {
   PassRunner pass_runner{*state, resyncer};
   ResyncScheduler scheduler{*state, pass_runner};
   HealthScanner health_scanner{*state};
+  MaintenanceRepairer maintenance_repairer{*state, resyncer};
   FoldScanner fold_scanner{*state};
   ColocationScanner colocation_scanner{*state};
   SpaceReporter space_reporter{state->shard.get_id(), state->totals, fold_scanner, state->connection};

@@ -62,6 +62,7 @@ function listProblems(status) {
     ...countFiles("down", status.unplaceable_file_count, "cannot be placed. Add failure domains or free space."),
     ...countFiles("slow", status.failed_save_file_count, "have a failed save. Run 'ridge lost list'. Write them again, or run 'ridge lost dismiss PATH'."),
     ...listNames("down", status.down_servers, "Servers that are down", "Start them, or run 'ridge server fail NODE'."),
+    ...listNames("draining", status.maintenance_servers, "Servers in maintenance", "Their rebuild is deferred."),
     ...listNames("down", status.down_meta_nodes, "Metadata nodes that are down", "Start them."),
     ...listNames("failed", status.full_meta_nodes, "Full metadata disks", "New files are refused."),
     ...listNames("slow", status.low_space_meta_nodes, "Metadata nodes that are low on disk space", "Delete files, or enlarge their disks."),

@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/operator_command.h"
+#include "protocol/maintenance_messages.h"
 #include "simulation/cluster/hooks.h"
 
 namespace ridge {
@@ -24,6 +26,7 @@ std::span<const FaultInjector::Fault> FaultInjector::list_faults() {
                                       {"kill", kAny, &FaultInjector::kill_process},
                                       {"crash-all", kAny, &FaultInjector::crash_all_servers},
                                       {"crash-domain", kStorage, &FaultInjector::crash_domain},
+                                      {"maintenance", kStorage, &FaultInjector::maintain_domain},
                                       {"pause", kAny, &FaultInjector::pause_process},
                                       {"isolate", kAny, &FaultInjector::isolate_host},
                                       {"isolate-leader", kMeta, &FaultInjector::isolate_leader},
@@ -158,6 +161,20 @@ Task<> FaultInjector::crash_domain(std::string host_name, Duration duration) {
   TaskGroup tasks;
   for (const std::string& name : names) tasks.spawn(crash_host(name, duration));
   co_await tasks.join();
+}
+
+// The domain stays down long enough to be marked as down. The maintenance may expire meanwhile.
+Task<> FaultInjector::maintain_domain(std::string host_name, Duration duration) {
+  increment_counter("fault: maintenance");
+  ClusterConnection& connection = cluster_.get_connection();
+  SetMaintenanceRequest request{.domain_name = cluster_.get_domain_name(host_name),
+                                .duration = draw_value<Duration>({5s, 1h})};
+  std::ignore = co_await send_operator_command(connection, request);
+  co_await crash_domain(std::move(host_name), duration + 8s);
+  request.duration = 0s;
+  Result<MapEpochReply> reply = Error{ErrorCode::kTimeout};
+  while (!reply && !reply.has_error_code(ErrorCode::kNotFound))
+    reply = co_await send_operator_command(connection, request);
 }
 
 Task<> FaultInjector::pause_process(std::string host_name, Duration duration) {

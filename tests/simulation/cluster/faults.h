@@ -46,6 +46,7 @@ class FaultInjector {
   Task<> kill_process(std::string host_name, Duration duration);
   Task<> crash_all_servers(std::string host_name, Duration duration);
   Task<> crash_domain(std::string host_name, Duration duration);
+  Task<> maintain_domain(std::string host_name, Duration duration);
   Task<> pause_process(std::string host_name, Duration duration);
   Task<> isolate_host(std::string host_name, Duration duration);
   Task<> isolate_leader(std::string host_name, Duration duration);

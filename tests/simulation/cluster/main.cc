@@ -17,7 +17,9 @@
 #include "simulation/cluster/final_checks.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/lost_grant_check.h"
+#include "simulation/cluster/maintenance_check.h"
 #include "simulation/cluster/override_check.h"
+#include "simulation/cluster/user_redundancy_check.h"
 
 namespace ridge {
 namespace {
@@ -63,6 +65,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
       const auto client,
       co_await Client::connect({.connection = cluster.get_connection_options(), .unavailable_timeout = 0s}));
   if (draw_boolean(0.1)) co_await check_damaged_saves(cluster, *client, scenario);
+  if (draw_boolean(0.03)) co_await check_user_redundancy(cluster, *client);
 
   FileWorkload files(scenario);
   const std::array others = {make_mirror_workload(scenario, files),
@@ -126,6 +129,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
   std::string required_fault_name;
+  bool should_check_maintenance = false;
   bool is_page_cache_only = false;
   bool should_check_override = false;
   CLI::App parser("Simulates a cluster under faults, and stops at the first seed that fails.");
@@ -133,6 +137,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   parser.add_option("seed_count", seed_count);
   parser.add_option("--bug", ridge::get_hooks().planted_bug_name, "Plants this bug");
   parser.add_option("--fault", required_fault_name, "Makes about half of the faults this kind");
+  parser.add_flag("--maintenance", should_check_maintenance, "Runs only the check of a rack's maintenance");
   parser.add_flag("--page-cache-only", is_page_cache_only, "Runs only that workload, with 1 s leases");
   parser.add_flag("--override", should_check_override, "Runs only the check of overridden shards");
   CLI11_PARSE(parser, argument_count, arguments);
@@ -145,6 +150,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
     setitimer(ITIMER_VIRTUAL, &ridge::kSeedCpuLimit, nullptr);
     const uint64_t trace_hash = ridge::run_simulation(
         [&](ridge::Simulator& simulator) {
+          if (should_check_maintenance) return ridge::check_maintenance(simulator);
           if (should_check_override) return ridge::check_override(simulator);
           return ridge::run_scenario(simulator, required_fault_name, is_page_cache_only);
         },
