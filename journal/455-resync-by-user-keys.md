@@ -21,6 +21,14 @@ Reading the request's handler gave what a user key would have gained if only its
 
 A writer that loses its permission after the commit can still add the copies of that write. They are verified, and it learns nothing from the reply.
 
+**Result.** `ROLE=user scripts/measure-burst-loss /dev/shm small`, alternately, at a load average of 37 to 55 on 32 cores. The effect on a burst's duration was not measured.
+
+| Key | Program | Files lost |
+| --- | --- | --- |
+| `user` | 8d5bd20 | 1,152; 947; 94; 265; 142; 826 |
+| `user` | This change | 0 in 6 trials |
+| `admin` | This change | 0 in 6 trials |
+
 **Limit.** The claims of one file share an expiry. So one writer of a shared file can delay the takeover from another, dead one, by up to 20 s. It could also overwrite those bytes.
 
 **Tests.** `WriterResync.ProtectsTheFilesOfAUserKeyWithoutServerTasks`, `test_user_key_resync.py`, and two planted bugs for `check_user_redundancy`.
