@@ -149,7 +149,7 @@ def copy_to_unaligned_offset(descriptor):
     pytest.param(lambda descriptor: os.pwrite(descriptor, b"x", mmap.PAGESIZE), id="pwrite"),
     pytest.param(lambda descriptor: allocate_range(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                                                    mmap.PAGESIZE, 1), id="fallocate"),
-    pytest.param(lambda descriptor: os.lseek(descriptor, 0, os.SEEK_DATA), id="lseek"),
+    pytest.param(lambda descriptor: os.lseek(descriptor, 0, os.SEEK_HOLE), id="lseek"),
     pytest.param(lambda descriptor: os.utime(descriptor, (1, 1)), id="futimens"),
 ])
 def test_call_on_a_mapped_file_keeps_its_pinned_pages(shared_cluster, directories, mount_point, use_file):
