@@ -206,7 +206,7 @@ def test_memory_of_diff_does_not_grow_with_the_store(start_cluster, tmp_path, mo
 
     empty_bytes = measure_peak_bytes(tmp_path / "empty")
     assert cluster.spawn("bench", "checkpoint", "--config", cluster.config_path, "--workload", "metadata",
-                         "--scale", 0.0001, "--clients", 4, "--preload", file_count,
+                         "--scale", "0.0001", "--clients", 4, "--preload", file_count,
                          "--keep-files").wait() == 0
     assert measure_peak_bytes(tmp_path / "full") - empty_bytes <= 32 * file_count
     assert list(temporary_directory.iterdir()) == []
