@@ -4,6 +4,7 @@
 #include "protocol/directory_time_messages.h"
 #include "protocol/failed_save_messages.h"
 #include "protocol/key_messages.h"
+#include "protocol/maintenance_messages.h"
 #include "protocol/move_log_messages.h"
 #include "protocol/quota_messages.h"
 #include "protocol/relay_messages.h"
@@ -13,6 +14,7 @@
 #include "protocol/shard_admin_messages.h"
 #include "protocol/space_messages.h"
 #include "protocol/write_set_messages.h"
+#include "protocol/writer_resync_messages.h"
 #include "replica/export_messages.h"
 #include "replica/messages.h"
 #include "unit/security/security_fixture.h"
@@ -309,6 +311,8 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                GetTargetLoadRequest::kMethod,
                                                AssignWriteSetRequest::kMethod,
                                                GetSpaceActivityRequest::kMethod,
+                                               CommitRedundancyRequest::kMethod,
+                                               ListMaintenanceRequest::kMethod,
                                                StartRebalancingRequest::kMethod};
   CO_ASSERT_OK(co_await start());
   const ClusterMap map = *admin->get_connection().get_map();
