@@ -185,8 +185,8 @@ int ridge_write(ridge_file* file, const void* data, size_t size, uint64_t offset
     const std::string_view bytes(static_cast<const char*>(data), size);
     if ((file->flags & O_APPEND) != 0) {
       if (const Status status = check_append_size(size); !status) return report_status(status);
-      return report_status(
-          call_method(*file, &OpenFile::append, Bytes::copy_from(bytes), WriteSource::kCall));
+      return report_status(call_method(*file, &OpenFile::append, Bytes::copy_from(bytes), WriteSource::kCall,
+                                       /*is_continued=*/false));
     }
     if (const Status status = check_file_range(offset, size); !status) return report_status(status);
     for (size_t position = 0; position < size;) {

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/simulation_hooks.h"
 #include "client/file_writer_change.h"
 
 namespace ridge {
@@ -17,6 +18,8 @@ constexpr uint64_t kMinStreamingGrowthBytes = kChunkSize / 8;
 constexpr uint64_t kMinThrottledStreamBytes = 128 * kKiB;
 // Separates the times of two writes, so that each buffer of one seal gets its own time in between.
 constexpr Duration kMinWriteInterval = 1us;
+// Of a write-back check that found an incomplete append.
+constexpr Duration kWriteBackRetryDelay = 10ms;
 
 Task<Result<ChangeContentsReply>> send_attribute_change(ShardCaller& caller, SetAttributesRequest request) {
   RIDGE_CO_ASSIGN(const InodeReply reply,
@@ -104,17 +107,29 @@ Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain 
   co_return {};
 }
 
-Task<Status> FileWriter::append(const Caller& caller, ByteChain data, WriteSource source) {
+Task<Status> FileWriter::append(const Caller& caller, ByteChain data, WriteSource source, bool is_continued) {
   if (data.empty()) co_return {};
-  co_await wait_for_buffer_space();
+  // The earlier parts may be what exhausts the budget.
+  if (!is_append_incomplete()) co_await wait_for_buffer_space();
   RIDGE_CO_TRY(report_failure(caller));
-  select_lease(source);
-  if (!open_append_) {
-    seal_buffers();
-    open_append_ = create_buffer(caller.credentials, std::nullopt);
+  if (!is_append_incomplete()) {
+    select_lease(source);
+    if (!open_append_) {
+      seal_buffers();
+      open_append_ = create_buffer(caller.credentials, std::nullopt);
+    }
+    append_part_deadline_ = get_time() + kAppendPartTimeout;
+  }
+  if (!is_continued || RIDGE_IS_BUG_PLANTED("append-saved-between-parts")) {
+    append_part_deadline_ = TimePoint::min();
+    append_completed_.notify_all();
   }
   add_to_buffer(caller, *open_append_, open_append_->buffer.get_byte_count(), data);
   co_return {};
+}
+
+Task<> FileWriter::wait_for_complete_append() {
+  while (is_append_incomplete()) co_await append_completed_.wait_until(append_part_deadline_);
 }
 
 std::unique_ptr<FileWriter::Change> FileWriter::create_buffer(const Credentials& credentials,
@@ -124,8 +139,14 @@ std::unique_ptr<FileWriter::Change> FileWriter::create_buffer(const Credentials&
   change->chunk_index = chunk_index;
   change->lease_incarnation = open_lease_incarnation_;
   change->base_offset = chunk_index ? get_chunk_range(*chunk_index).begin : get_projected_size();
-  change->account.emplace(context_.write_budget, [this] { seal_buffers(); });
+  change->account.emplace(context_.write_budget, [this] { seal_for_budget(); });
   return change;
+}
+
+void FileWriter::seal_for_budget() {
+  if (!is_append_incomplete()) return seal_buffers();
+  // Its next part makes the budget consider it again.
+  open_append_->account->mark_flushing();
 }
 
 void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data,
@@ -150,7 +171,7 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
   }
   // Each other buffer has an earlier write, so a commit of `change` alone would not be a prefix of the
   // writes.
-  if (change.base_offset % kChunkSize + buffer.get_byte_count() >= kChunkSize ||
+  if ((change.base_offset % kChunkSize + buffer.get_byte_count() >= kChunkSize && !is_append_incomplete()) ||
       buffer.get_extent_count() >= kMaxLayerRangeCount || open_extent_count_ >= kMaxBatchRangeCount ||
       buffer.get_memory_bytes() >= kMaxBufferMemoryBytes)
     seal_buffers();
@@ -164,6 +185,7 @@ void FileWriter::seal_buffer(Change& change) {
   if (change.is_append()) {
     barrier_sequence_ = change.sequence;
     queue_.push_back(std::move(open_append_));
+    append_completed_.notify_all();
     change.base_offset = get_projected_size() - change.buffer.get_byte_count();
   } else {
     queue_.push_back(std::move(open_chunks_.extract(*change.chunk_index).mapped()));
@@ -180,6 +202,10 @@ void FileWriter::seal_buffer(Change& change) {
 // streaming writer is about to fill: a chunk that is stored in pieces has to be folded. It seals all
 // earlier writes with them, so that a header is not saved before the records that it counts.
 void FileWriter::seal_idle_buffers() {
+  if (is_append_incomplete()) {
+    write_back_deadline_ = get_time() + kWriteBackRetryDelay;
+    return;
+  }
   const bool is_throttled = std::exchange(has_throttled_write_, throttled_write_count_ > 0);
   std::vector<Change*> changes;
   if (open_append_) changes.push_back(open_append_.get());
@@ -276,6 +302,7 @@ Task<> FileWriter::wait_for_sequence(uint64_t sequence) {
 Task<> FileWriter::flush() {
   // The flushes that arrive during an earlier one share the next blob and commit.
   co_await wait_for_sequence(flushed_sequence_);
+  if (is_append_incomplete()) co_await wait_for_complete_append();
   seal_buffers();
   flushed_sequence_ = queued_sequence_;
   co_await wait_for_sequence(flushed_sequence_);

@@ -81,7 +81,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   Task<> wait_for_buffer_space();
   Task<Status> write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source);
-  Task<Status> append(const Caller& caller, ByteChain data, WriteSource source);
+  Task<Status> append(const Caller& caller, ByteChain data, WriteSource source, bool is_continued);
+  bool is_append_incomplete() const { return open_append_ && get_time() < append_part_deadline_; }
   Task<Result<Attributes>> set_attributes(Credentials credentials, AttributeChange change);
   Task<Result<Attributes>> punch_hole(Credentials credentials, ByteRange range);
   // O_TRUNC. Each call needs one call of end_truncation(), whatever its result.
@@ -147,6 +148,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   std::unique_ptr<Change> create_buffer(const Credentials& credentials,
                                         std::optional<ChunkIndex> chunk_index);
   void seal_idle_buffers();
+  void seal_for_budget();
+  Task<> wait_for_complete_append();
   void add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data,
                      WriteSource source = WriteSource::kCall);
   void seal_buffer(Change& change);
@@ -226,6 +229,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // At most one of these two is not empty.
   absl::btree_map<ChunkIndex, std::unique_ptr<Change>> open_chunks_;
   std::unique_ptr<Change> open_append_;
+  TimePoint append_part_deadline_ = TimePoint::min();  // Until then `open_append_` waits for another part.
+  Condition append_completed_;
   size_t open_extent_count_ = 0;  // Of `open_chunks_`, unless that is empty.
   TimePoint write_back_deadline_ = TimePoint::max();
   std::deque<std::unique_ptr<Change>> queue_;

@@ -36,6 +36,7 @@ void FileWriter::record_create_lease(uint64_t incarnation) {
 }
 
 Task<> FileWriter::flush_leased_writes() {
+  if (has_open_leased_append()) co_await wait_for_complete_append();
   if (open_lease_incarnation_ != 0) seal_buffers();
   if (deferred_create_) co_await finish_create();
   uint64_t sequence = 0;

@@ -22,6 +22,7 @@ std::optional<FileWriter::Overlay> FileWriter::find_overlay(ByteRange range) con
 }
 
 Task<FileWriter::Overlay> FileWriter::get_overlay(const Caller& caller, ByteRange range) {
+  if (is_append_incomplete()) co_await wait_for_complete_append();
   const auto has_own_append = [&] {
     return open_append_ && std::ranges::equal(open_append_->caller_ids, std::span(&caller.id, 1));
   };

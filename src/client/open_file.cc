@@ -190,13 +190,16 @@ Task<Status> OpenFile::write(uint64_t offset, ByteChain data, WriteSource source
   co_return {};
 }
 
-Task<Status> OpenFile::append(ByteChain data, WriteSource source) {
+Task<Status> OpenFile::append(ByteChain data, WriteSource source, bool is_continued) {
   RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
   RIDGE_CO_TRY(check_append_size(data.size()));
-  const Status status = co_await handle_->writer->append(handle_->caller, std::move(data), source);
+  const Status status =
+      co_await handle_->writer->append(handle_->caller, std::move(data), source, is_continued);
   if (!status) co_return co_await handle_->describe_error(status.error());
   co_return {};
 }
+
+bool OpenFile::is_append_incomplete() const { return handle_->writer->is_append_incomplete(); }
 
 void OpenFile::set_lease_incarnation(uint64_t incarnation) {
   handle_->writer->set_lease_incarnation(incarnation);

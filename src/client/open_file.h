@@ -16,6 +16,8 @@ enum class WriteSource : uint8_t {
   kLeasedMapping,  // The same under that lease. The write does not suspend, so wait_for_buffer_space() first.
 };
 
+inline constexpr Duration kAppendPartTimeout = 2s;
+
 // Stands for the incarnation of the range lease that a deferred create will get.
 inline constexpr uint64_t kDeferredCreateIncarnation = UINT64_MAX;
 
@@ -78,7 +80,11 @@ class OpenFile {
   // committed, so they should not pin a much larger allocation. Smaller ones are copied before it returns.
   Task<Status> write(uint64_t offset, ByteChain data, WriteSource source = WriteSource::kCall);
   // Adds `data` in one piece at the offset that is the end of the file when it is committed.
-  Task<Status> append(ByteChain data, WriteSource source = WriteSource::kCall);
+  // With `is_continued`, that piece includes the next append. Saves and reads wait for it, for at most
+  // kAppendPartTimeout from the first part.
+  Task<Status> append(ByteChain data, WriteSource source = WriteSource::kCall, bool is_continued = false);
+  // True during that wait. The next append then has the lease of the first part, whatever its `source`.
+  bool is_append_incomplete() const;
   // Sets CommitWriteRequest::lease_incarnation for later bytes with WriteSource::kLeasedCall.
   void set_lease_incarnation(uint64_t incarnation);
   // True while a change without a range lease is not committed. Later bytes then count as unleased too.

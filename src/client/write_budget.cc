@@ -22,7 +22,7 @@ void WriteBudget::Account::record_write(uint64_t memory_bytes) {
   if (memory_bytes_ == 0 && memory_bytes > 0) ++buffer_count;
   const uint64_t added_bytes = memory_bytes - std::exchange(memory_bytes_, memory_bytes);
   budget_.used_bytes_ += added_bytes;
-  budget_.idle_bytes_ += added_bytes;
+  budget_.idle_bytes_ += is_linked() ? added_bytes : memory_bytes;
   unlink();
   budget_.idle_accounts_.push_back(*this);
 }

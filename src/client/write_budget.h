@@ -21,7 +21,7 @@ class WriteBudget {
     Account(const Account&) = delete;
     ~Account();
 
-    // `memory_bytes` never decreases. Call flush_excess() afterwards.
+    // `memory_bytes` never decreases. It undoes mark_flushing(). Call flush_excess() afterwards.
     void record_write(uint64_t memory_bytes);
     void mark_flushing();
 

@@ -258,11 +258,8 @@ Status store_bytes(pid_t thread_id, uint64_t address, std::string_view bytes) {
                     address);
 }
 
-}  // namespace
-
-Task<AppendFlag> ProcInspector::find_append_flag(DirectTransfer transfer, Bytes data,
-                                                 bool is_at_possible_size) {
-  const SystemCall call = co_await read_system_call(transfer.thread_id, kMaxCallerCpuTime);
+Task<AppendFlag> find_append_flag(SystemCall call, DirectTransfer transfer, Bytes data,
+                                  bool is_at_possible_size, ThreadPool& threads) {
   if (call.number == SYS_pwritev2) {
     if (const AppendFlag flag = parse_append_flag(call.arguments[5]); flag != AppendFlag::kAppend)
       co_return flag;
@@ -271,10 +268,10 @@ Task<AppendFlag> ProcInspector::find_append_flag(DirectTransfer transfer, Bytes 
       return read_descriptor_info(transfer.thread_id, descriptor).inode_id == transfer.inode_id &&
              is_part_of_append(transfer, data, {0, call.arguments[1], call.arguments[2], true});
     };
-    co_return co_await memory_threads_.run(inspect_call) ? AppendFlag::kAppend : AppendFlag::kUnknown;
+    co_return co_await threads.run(inspect_call) ? AppendFlag::kAppend : AppendFlag::kUnknown;
   }
   if (call.number == SYS_io_uring_enter)
-    co_return co_await memory_threads_.run(
+    co_return co_await threads.run(
         std::bind_front(find_ring_append_flag, transfer, data, is_at_possible_size));
   if ((call.number == kNoSystemCall && !call.is_running) ||
       std::ranges::count(kWriteCallsOf32BitPrograms, call.number) > 0)
@@ -293,7 +290,26 @@ Task<AppendFlag> ProcInspector::find_append_flag(DirectTransfer transfer, Bytes 
     }
     return result;
   };
-  co_return co_await memory_threads_.run(inspect_operations);
+  co_return co_await threads.run(inspect_operations);
+}
+
+}  // namespace
+
+Task<WriteCall> ProcInspector::inspect_write_call(DirectTransfer transfer, Bytes data,
+                                                  bool is_at_possible_size) {
+  constexpr auto kVectoredCalls = std::to_array<int64_t>({SYS_writev, SYS_pwritev, SYS_pwritev2});
+  const SystemCall call = co_await read_system_call(transfer.thread_id, kMaxCallerCpuTime);
+  WriteCall result{
+      co_await find_append_flag(call, transfer, std::move(data), is_at_possible_size, memory_threads_)};
+  const TransferArguments arguments{0, call.arguments[1], call.arguments[2], true};
+  // Each segment has at most two partial pages.
+  if (std::ranges::count(kVectoredCalls, call.number) == 0 || transfer.size < kRequestPageCount ||
+      transfer.size / ::getpagesize() + 2 * arguments.count < kRequestPageCount)
+    co_return result;
+  const auto segments =
+      co_await memory_threads_.run(std::bind_front(read_segments, transfer.thread_id, arguments));
+  for (const iovec& segment : segments) result.split_size += segment.iov_len;
+  co_return result;
 }
 
 Task<Status> ProcInspector::fill_mapped_buffer(DirectTransfer transfer, ByteChain data,

@@ -23,7 +23,7 @@ class ProcInspector final : public CallerInspector {
   Task<> wait_for_call_return(pid_t thread_id) override;
 
   // caller_memory.cc
-  Task<AppendFlag> find_append_flag(DirectTransfer transfer, Bytes data, bool is_at_possible_size) override;
+  Task<WriteCall> inspect_write_call(DirectTransfer transfer, Bytes data, bool is_at_possible_size) override;
   Task<Status> fill_mapped_buffer(DirectTransfer transfer, ByteChain data,
                                   std::vector<InodeId> inode_ids) override;
 

@@ -38,6 +38,12 @@ enum class AppendFlag : uint8_t {
   kUnknown,   // Also if the thread's call does not contain the write.
 };
 
+struct WriteCall {
+  AppendFlag flag = AppendFlag::kUnknown;
+  // Of a synchronous, vectored call that the kernel may have split into several requests. Otherwise zero.
+  uint64_t split_size = 0;
+};
+
 struct PendingSignals {
   bool is_fatal = false;
   bool is_terminating = false;  // Also during the exit, when the added SIGKILL is no longer pending.
@@ -70,8 +76,8 @@ class CallerInspector {
   // The thread may have left the call, unless the write extends the kernel's size, as each append does. So
   // kNone can also stand for RWF_NOAPPEND. `is_at_possible_size` is false if the write's offset rules out an
   // append.
-  virtual Task<AppendFlag> find_append_flag(DirectTransfer transfer, Bytes data,
-                                            bool is_at_possible_size) = 0;
+  virtual Task<WriteCall> inspect_write_call(DirectTransfer transfer, Bytes data,
+                                             bool is_at_possible_size) = 0;
   // Stores `data` into those parts of the read's buffer that are in a shared mapping of one of `inode_ids`.
   //
   // The kernel copies the reply into pages that it pinned before the request. If it has invalidated them

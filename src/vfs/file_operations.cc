@@ -6,6 +6,8 @@
 namespace ridge {
 namespace {
 
+// Up to this size, the requests of one append land in one piece.
+constexpr uint64_t kMaxAtomicAppendSize = 1020 * kKiB;
 constexpr uint64_t kMaxCopySize = 8 * kMiB;
 // The messages of a larger file cost little beside its bytes.
 constexpr uint64_t kMaxBatchedFileSize = 256 * kKiB;
@@ -116,8 +118,11 @@ Task<Status> handle_write_back(Request& request, uint64_t handle_id, uint64_t of
 enum class WriteKind : uint8_t {
   kAtOffset,
   kAppend,
-  kAtPossibleSize,  // Without O_APPEND, and at an offset that the kernel can have chosen for RWF_APPEND.
+  kContinuedAppend,  // Another request has the rest of its call.
+  kAtPossibleSize,   // Without O_APPEND, and at an offset that the kernel can have chosen for RWF_APPEND.
 };
+
+bool is_append(WriteKind kind) { return kind == WriteKind::kAppend || kind == WriteKind::kContinuedAppend; }
 
 Task<Result<uint64_t>> fetch_size(Client& client, InodeId inode_id) {
   std::optional<Attributes> attributes = client.find_deferred_attributes(inode_id);
@@ -135,7 +140,8 @@ Task<Status> buffer_bytes(const Request& request, FileHandle& handle, WriteKind 
   RangeLeases& leases = get_range_leases(request);
   const InodeId inode_id = handle.leased_inode_id;
   // For an append the kernel's offset is only the size that this host saw last.
-  if (kind == WriteKind::kAppend) return leases.append_bytes(inode_id, handle.file, std::move(data));
+  if (is_append(kind))
+    return leases.append_bytes(inode_id, handle.file, std::move(data), kind == WriteKind::kContinuedAppend);
   if (kind == WriteKind::kAtOffset) return leases.write_bytes(inode_id, handle.file, offset, std::move(data));
   return leases.write_at_end(
       inode_id, handle.file, offset, std::move(data),
@@ -147,18 +153,21 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, WriteK
   MountContext& context = request.get_context();
   const InodeId inode_id = handle.leased_inode_id;
   const ByteRange range{offset, offset + data.size()};
-  const bool is_append = kind == WriteKind::kAppend;
+  // The call may end early, so each of its parts must be durable.
+  if (kind == WriteKind::kContinuedAppend && (flags & O_DSYNC) != 0) kind = WriteKind::kAppend;
+  const bool is_continued = kind == WriteKind::kContinuedAppend;
   auto change = request.run_until_abandoned(buffer_bytes(request, handle, kind, offset, data));
   const uint64_t old_size = handle.file.get_cached_attributes().size;
-  const ByteRange changed_range = is_append ? ByteRange{old_size, old_size + data.size()} : range;
+  const ByteRange changed_range = is_append(kind) ? ByteRange{old_size, old_size + data.size()} : range;
   RIDGE_CO_TRY(
       co_await context.page_cache.run_extensible_write(inode_id, changed_range, old_size, std::move(change)));
   // The kernel sends no fsync on a file with direct I/O. It sets O_DSYNC, also for RWF_DSYNC and `-o sync`.
   // A program that ignores the result of close(2) gets EDQUOT and ENOSPC only from here.
-  if ((flags & O_DSYNC) != 0 || handle.file.is_save_likely_to_fail(range.size()))
+  if ((flags & O_DSYNC) != 0 || (!is_continued && handle.file.is_save_likely_to_fail(range.size())))
     RIDGE_CO_TRY(co_await request.run_until_abandoned(handle.file.sync()));
   // A refresh may have finished between the kernel's choice of `offset` and the append.
-  const bool is_offset_old = is_append && handle.file.get_cached_attributes().size != range.end;
+  const bool is_offset_old =
+      kind == WriteKind::kAppend && handle.file.get_cached_attributes().size != range.end;
   co_await prepare_write_reply(request, handle, range.end);
   if (is_offset_old) co_await context.refresher.refresh_inode(inode_id);
   co_await context.refresher.wait_for_repeated_refresh(inode_id);
@@ -184,7 +193,7 @@ Task<Status> write_at_possible_size(Request& request, FileHandle& handle, int fl
     if (!is_not_at_end(status)) co_return status;
   }
   const AppendFlag flag =
-      co_await context.inspector.find_append_flag(transfer, data, /*is_at_possible_size=*/true);
+      (co_await context.inspector.inspect_write_call(transfer, data, /*is_at_possible_size=*/true)).flag;
   if (flag != AppendFlag::kUnknown)
     co_return co_await write(flag == AppendFlag::kAppend ? WriteKind::kAppend : WriteKind::kAtOffset);
 
@@ -217,7 +226,18 @@ Task<bool> is_inode_unlocked(InodeRefresher& refresher, InodeId inode_id, std::s
   co_return result.value_or(false);
 }
 
-Task<WriteKind> classify_write(MountContext& context, DirectTransfer transfer, Bytes data, int open_flags) {
+// An append holds the inode's lock for all of its requests, so they are consecutive.
+WriteKind classify_append(IncompleteAppend& append, const DirectTransfer& transfer, const WriteCall& call) {
+  if (append.range.empty() || append.thread_id != transfer.thread_id || append.range.begin != transfer.offset)
+    append = {
+        transfer.thread_id,
+        {transfer.offset, transfer.offset + (call.split_size <= kMaxAtomicAppendSize ? call.split_size : 0)}};
+  append.range.begin = std::min(transfer.offset + transfer.size, append.range.end);
+  return append.range.empty() ? WriteKind::kAppend : WriteKind::kContinuedAppend;
+}
+
+Task<WriteKind> classify_write(MountContext& context, FileHandle& handle, DirectTransfer transfer, Bytes data,
+                               int open_flags) {
   // The write of a killed caller fails in the kernel before its handler has ended.
   const bool is_at_possible_size =
       context.page_cache.record_write_request(transfer.inode_id,
@@ -227,15 +247,16 @@ Task<WriteKind> classify_write(MountContext& context, DirectTransfer transfer, B
     co_return is_at_possible_size ? WriteKind::kAtPossibleSize : WriteKind::kAtOffset;
   const auto next_write =
       is_at_possible_size ? nullptr : context.page_cache.get_next_write_event(transfer.inode_id);
-  const AppendFlag flag =
-      co_await context.inspector.find_append_flag(transfer, std::move(data), is_at_possible_size);
-  if (flag == AppendFlag::kNoAppend) co_return WriteKind::kAtOffset;
-  if (is_at_possible_size) co_return WriteKind::kAppend;
+  const WriteCall call =
+      co_await context.inspector.inspect_write_call(transfer, std::move(data), is_at_possible_size);
+  if (call.flag == AppendFlag::kNoAppend) co_return WriteKind::kAtOffset;
+  if (is_at_possible_size) co_return classify_append(handle.incomplete_append, transfer, call);
   // The submitter of an asynchronous overwrite does not wait, so its flags may be missed or another call's.
   const Result<uint64_t> kernel_size = co_await context.refresher.read_kernel_size(transfer.inode_id);
-  if (!kernel_size || *kernel_size <= transfer.offset) co_return WriteKind::kAppend;
+  if (!kernel_size || *kernel_size <= transfer.offset)
+    co_return classify_append(handle.incomplete_append, transfer, call);
   const bool is_unlocked = co_await is_inode_unlocked(context.refresher, transfer.inode_id, next_write);
-  co_return is_unlocked ? WriteKind::kAtOffset : WriteKind::kAppend;
+  co_return is_unlocked ? WriteKind::kAtOffset : classify_append(handle.incomplete_append, transfer, call);
 }
 
 Task<Status> handle_write(Request& request, FileInfo info, uint64_t offset, Bytes data) {
@@ -252,7 +273,8 @@ Task<Status> handle_write(Request& request, FileInfo info, uint64_t offset, Byte
   // The inspections of concurrent writes overlap, and the writes then run in the order of their requests.
   std::optional<WriteKind> kind;
   TaskGroup inspection;
-  inspection.spawn(store_result(classify_write(request.get_context(), transfer, data, info.flags), kind));
+  inspection.spawn(
+      store_result(classify_write(request.get_context(), *handle, transfer, data, info.flags), kind));
   const Semaphore::Permit permit = co_await handle->write_mutex.acquire();
   const bool had_failed_write = std::exchange(handle->has_failed_write, true);
   co_await inspection.join();

@@ -47,6 +47,12 @@ class HandleTable {
   uint64_t next_id_ = 1;
 };
 
+// What remains of an append that the kernel has split into several requests.
+struct IncompleteAppend {
+  pid_t thread_id = 0;
+  ByteRange range;  // In the kernel's offsets.
+};
+
 struct FileHandle {
   OpenFile file;
   // O_SYNC or O_DSYNC. A copy request, unlike a write, does not carry the flags.
@@ -55,7 +61,8 @@ struct FileHandle {
   pid_t opening_thread_id = 0;
   InodeId leased_inode_id{};      // The id of `file` changes if a deferred create finds its name taken.
   bool has_failed_write = false;  // True if a write has failed, and no truncation has followed.
-  Semaphore write_mutex{1};       // The kernel sends all requests of one asynchronous write at once.
+  IncompleteAppend incomplete_append;
+  Semaphore write_mutex{1};  // The kernel sends all requests of one asynchronous write at once.
   // Set while the file is new and small, and has had no fsync or close.
   StepBatcher* save_batcher = nullptr;
   StepBatcher* next_batcher = nullptr;  // Of the thread's step after that save.

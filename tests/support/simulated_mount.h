@@ -41,8 +41,9 @@ struct SimulatedMount final : ExternalCache {
   Task<Status> write_bytes(uint64_t offset, std::string_view data) {
     return leases.get_range_leases().write_bytes(file->get_inode_id(), *file, offset, Bytes::copy_from(data));
   }
-  Task<Status> append_bytes(std::string_view data) {
-    return leases.get_range_leases().append_bytes(file->get_inode_id(), *file, Bytes::copy_from(data));
+  Task<Status> append_bytes(std::string_view data, bool is_continued = false) {
+    return leases.get_range_leases().append_bytes(file->get_inode_id(), *file, Bytes::copy_from(data),
+                                                  is_continued);
   }
   Task<Result<ByteChain>> read_bytes(ByteRange range) {
     RIDGE_CO_TRY(co_await leases.get_range_leases().wait_for_other_writes(file->get_inode_id(), range));

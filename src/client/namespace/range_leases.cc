@@ -104,15 +104,24 @@ Task<Status> RangeLeases::write_at_end(InodeId inode_id, OpenFile& handle, uint6
   co_return co_await handle.write(offset, std::move(data), WriteSource::kLeasedCall);
 }
 
-Task<Status> RangeLeases::append_bytes(InodeId inode_id, OpenFile& handle, ByteChain data) {
+Task<Status> RangeLeases::append_bytes(InodeId inode_id, OpenFile& handle, ByteChain data,
+                                       bool is_continued) {
   const std::shared_ptr<File> file = files_.at(inode_id);
-  RIDGE_CO_TRY(co_await lease_range(inode_id, *file, RangeLeaseAction::kRead, kWholeFile));
-  if (!file->has_whole_file) co_return co_await handle.append(std::move(data));
-  const uint64_t recall_count = file->recall_count;
-  file->has_leased_append = true;
-  handle.set_lease_incarnation(file->incarnation);
-  RIDGE_CO_TRY(co_await handle.append(std::move(data), WriteSource::kLeasedCall));
-  if (file->recall_count != recall_count) co_await buffers_.flush_leased_writes(inode_id);
+  WriteSource source = WriteSource::kCall;
+  if (!handle.is_append_incomplete()) {
+    RIDGE_CO_TRY(co_await lease_range(inode_id, *file, RangeLeaseAction::kRead, kWholeFile));
+    file->append_recall_count.reset();
+    if (file->has_whole_file) {
+      source = WriteSource::kLeasedCall;
+      file->append_recall_count = file->recall_count;
+      file->has_leased_append = true;
+      handle.set_lease_incarnation(file->incarnation);
+    }
+  }
+  const std::optional<uint64_t> recall_count = file->append_recall_count;
+  RIDGE_CO_TRY(co_await handle.append(std::move(data), source, is_continued));
+  if (!is_continued && recall_count && *recall_count != file->recall_count)
+    co_await buffers_.flush_leased_writes(inode_id);
   co_return {};
 }
 

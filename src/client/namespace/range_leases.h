@@ -51,7 +51,7 @@ class RangeLeases {
                             std::function<Task<Result<uint64_t>>()> fetch_size);
   bool has_whole_file(InodeId inode_id) const { return files_.at(inode_id)->has_whole_file; }
   // OpenFile::append(). It is leased only on the file's only writer, and is buffered in any case.
-  Task<Status> append_bytes(InodeId inode_id, OpenFile& handle, ByteChain data);
+  Task<Status> append_bytes(InodeId inode_id, OpenFile& handle, ByteChain data, bool is_continued);
   // Buffers the result of `modify` for the bytes of `range` as stores of a mapping. No other client changes
   // them in between. It buffers nothing if it fails or is cancelled. After kConflict another call can
   // succeed.
@@ -78,6 +78,7 @@ class RangeLeases {
     uint64_t incarnation = 0;  // No buffered write has another one.
     bool has_whole_file = false;
     bool has_leased_append = false;
+    std::optional<uint64_t> append_recall_count;  // At the first part of the last append, if that was leased.
     bool has_current_size = false;  // The size was fetched under the present lease of the whole file.
     uint32_t end_write_count = 0;   // Of the calls of write_at_end() that wait for buffer space.
     Condition end_write_finished;

@@ -4,6 +4,8 @@ import contextlib
 import errno
 import mmap
 import os
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -118,6 +120,46 @@ def test_recall_does_not_divide_a_long_writev(directories):
                 count = append_records(descriptor, other_append)
             other_append.result()
             assert sorted(path.read_bytes().splitlines(True)) == [record] * count + [b"b\n"]
+
+
+@pytest.mark.parametrize(("segment_count", "segment_size", "record_count"), [(1000, 1, 200), (250, 4000, 60)])
+def test_background_save_does_not_divide_a_long_writev(directories, segment_count, segment_size,
+                                                       record_count):
+    """Two mounts append, while reads, closes, full chunks and the timer start saves on both."""
+    paths = [directory / "file" for directory in directories]
+    paths[0].touch()
+    records = [letter * (segment_count * segment_size - 1) + b"\n" for letter in (b"a", b"b")]
+
+    def append_records(path, record):
+        view = memoryview(record)
+        segments = [view[offset:offset + segment_size] for offset in range(0, len(record), segment_size)]
+        with open_descriptor(path, os.O_WRONLY | os.O_APPEND) as descriptor:
+            for _ in range(record_count):
+                assert os.writev(descriptor, segments) == len(record)
+
+    with ThreadPoolExecutor(2) as executor:
+        writers = [executor.submit(append_records, path, record) for path, record in zip(paths, records)]
+        while not all(writer.done() for writer in writers):
+            for path in paths:
+                with open_descriptor(path, os.O_RDWR) as descriptor:
+                    os.pread(descriptor, 1, 0)
+    for writer in writers:
+        writer.result()
+    lines = paths[0].read_bytes().splitlines(True)
+    assert [len(lines), *map(lines.count, records)] == [2 * record_count, record_count, record_count]
+
+
+def test_part_of_an_append_that_ends_early_is_saved(directories):
+    """The limit ends the call after the first request."""
+    program = """if True:
+        import os, resource, sys
+        resource.setrlimit(resource.RLIMIT_FSIZE, (256, 256))
+        descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT | os.O_APPEND)
+        assert os.writev(descriptor, [b"a"] * 600) == 256
+        assert os.pread(descriptor, 600, 0) == b"a" * 256
+    """
+    subprocess.run([sys.executable, "-c", program, directories[0] / "file"], check=True)
+    assert (directories[1] / "file").read_bytes() == b"a" * 256
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,6 @@
 // Mounts buffer writes to the cells of one file, while other mounts and the libraries change and read it. A
 // change that has returned, even if it is only buffered, must never replace one that began later.
+// The mounts also append records to a second file in two parts, which must stay adjacent.
 
 #include <list>
 #include <ranges>
@@ -70,6 +71,9 @@ class RangeLeaseWorkload final : public Workload {
     RIDGE_CO_ASSIGN(link_.directory_id, co_await create_directory(client, "range-leases"));
     RIDGE_CO_ASSIGN(const Attributes file, co_await client.put_file({}, link_, ByteChain()));
     inode_id_ = file.inode_id;
+    log_link_.directory_id = link_.directory_id;
+    RIDGE_CO_ASSIGN(const Attributes log, co_await client.put_file({}, log_link_, ByteChain()));
+    log_inode_id_ = log.inode_id;
     changes_.push_back({.range = kWholeFile, .end_time = 0, .saved_time = 0});
     co_return {};
   }
@@ -90,6 +94,7 @@ class RangeLeaseWorkload final : public Workload {
   Task<> check_files(Client& client, const std::set<InodeId>& lost_inode_ids) override {
     if (!lost_inode_ids.contains(inode_id_)) EXPECT_OK(co_await read_file(client));
     for (const Read& read : reads_) check_read(read);
+    if (!lost_inode_ids.contains(log_inode_id_)) co_await check_log(client);
   }
 
  private:
@@ -165,8 +170,47 @@ class RangeLeaseWorkload final : public Workload {
       SimulatedMount mount(**client);
       for (uint32_t count = draw_integer(1, 3); count > 0; --count)
         record_outcome("write on a mount", co_await run_round(mount));
+      if (draw_boolean(0.5)) record_outcome("append in parts", co_await append_record(mount));
     }
     std::ignore = co_await (*client)->close();
+  }
+
+  Task<Status> append_record(SimulatedMount& mount) {
+    RIDGE_CO_TRY(co_await mount.open_file(log_link_));
+    WriteTracker tracker(log_inode_id_);
+    const std::array<std::string, 2> parts = {fmt::format("<{}:", ++time_), fmt::format("{}>", time_)};
+    const TimePoint deadline = get_time() + kAppendPartTimeout;
+    Status status = co_await mount.append_bytes(parts[0], /*is_continued=*/true);
+    TaskGroup flushes;
+    if (draw_boolean(0.5)) flushes.spawn(mount.file->flush());
+    co_await sleep_for(get_random_duration(0ms, kAppendPartTimeout));
+    if (status && draw_boolean(0.5)) status = co_await append_line();
+    if (status) status = co_await mount.append_bytes(parts[1]);
+    const bool is_in_time = get_time() < deadline;
+    co_await flushes.join();
+    RIDGE_CO_TRY(tracker.record_result(co_await mount.close_file()));
+    if (status && is_in_time) records_.push_back(parts);
+    co_return status;
+  }
+
+  Task<Status> append_line() {
+    RIDGE_CO_ASSIGN(const auto client,
+                    co_await Client::connect({.connection = cluster_.get_connection_options()}));
+    RIDGE_CO_ASSIGN(OpenFile file, co_await client->open_file({}, log_link_, O_WRONLY));
+    WriteTracker tracker(log_inode_id_);
+    RIDGE_CO_TRY(co_await file.append(Bytes::copy_from("line")));
+    RIDGE_CO_TRY(tracker.record_result(co_await file.close()));
+    co_return co_await client->close();
+  }
+
+  Task<> check_log(Client& client) {
+    CO_ASSERT_ASSIGN(const FileContents contents, co_await client.get_file({}, log_link_));
+    const std::string log = contents.data.to_string();
+    for (const auto& [first_part, last_part] : records_) {
+      increment_counter("check: append in parts");
+      EXPECT_NE(log.find(first_part + last_part), std::string::npos)
+          << "divided append: " << first_part << " in " << log;
+    }
   }
 
   Task<Status> run_round(SimulatedMount& mount) {
@@ -223,6 +267,9 @@ class RangeLeaseWorkload final : public Workload {
   Duration session_timeout_;
   Link link_{.name = "file"};
   InodeId inode_id_{};
+  Link log_link_{.name = "log"};
+  InodeId log_inode_id_{};
+  std::vector<std::array<std::string, 2>> records_;  // Saved, with both parts within kAppendPartTimeout.
   std::shared_ptr<void> mount_token_ = std::make_shared<char>();  // Each running mount has a reference.
   uint64_t time_ = 0;
   std::list<Change> changes_;

@@ -188,6 +188,24 @@ SIMULATION_TEST_F(RangeLeasing, EveryKindOfChangeFollowsABufferedWrite) {
   co_await expect_contents("");
 }
 
+SIMULATION_TEST_F(RangeLeasing, FullChunksAndTheBudgetDoNotDivideAnAppend) {
+  CO_ASSERT_OK(co_await start_mounts(1));
+  CO_ASSERT_ASSIGN(const auto small_client, co_await connect_client({.write_buffer_bytes = kMiB}));
+  Mount mount(*small_client);
+  CO_ASSERT_OK(co_await mounts.front().file->truncate(kChunkSize - 1));
+  CO_ASSERT_OK(co_await mount.open_file(in_root("file")));
+  const std::string part(600 * kKiB, 'a');
+  for (int index = 0; index < 2; ++index)
+    CO_ASSERT_OK(co_await mount.append_bytes(part, /*is_continued=*/true));
+  co_await sleep_for(kAppendPartTimeout / 2);
+  CO_ASSERT_OK(co_await mounts.front().append_bytes("b"));
+  CO_ASSERT_OK(co_await mounts.front().close_file());
+  CO_ASSERT_OK(co_await mount.append_bytes("end"));
+  EXPECT_TRUE(
+      has_bytes(co_await mount.read_bytes({kChunkSize - 1, 2 * kChunkSize}), "b" + part + part + "end"));
+  EXPECT_OK(co_await mount.close_file());
+}
+
 SIMULATION_TEST_F(RangeLeasing, ChangeWaitsForAPausedMountAlsoAcrossAFailover) {
   CO_ASSERT_OK(co_await start_mounts(0));
   co_await start_paused_mount("fill", nullptr);
