@@ -8,6 +8,7 @@
 //
 // A content lease covers what a mount's kernel caches of an open file. It has a longer validity period, and
 // ending it takes time and further reads. So it delays only the reply to the change, and not other readers.
+// After a recall it covers only the size, mode and owner, until the holder opens the file again.
 //
 // An exclusive lease lets its holder defer creates in a directory. A conflicting request runs only once the
 // holder has sent them, or has been silent for too long. No stored state depends on that wait: a late create

@@ -195,6 +195,7 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
   while (true) {
     RIDGE_CO_ASSIGN(const uint64_t epoch, co_await leases_.wait_until_valid(inode_id));
     *read = {range};
+    RIDGE_CO_TRY(co_await leases_.lease_pages(inode_id));
     RIDGE_CO_ASSIGN(ByteChain data, co_await file.read(range.begin, range.size()));
     RIDGE_CO_TRY(file.check_discarded_stores(range));
     const uint64_t end_offset = range.begin + data.size();

@@ -82,6 +82,17 @@ bool ContentLeases::is_valid(InodeId inode_id, uint64_t epoch) {
   return get_time() < shard.valid_until && shard.epoch == epoch;
 }
 
+Task<Status> ContentLeases::lease_pages(InodeId inode_id) {
+  const std::shared_ptr<File> file = get_shard(get_shard_id(inode_id)).files.at(inode_id);
+  const uint64_t recall_count = file->recall_count;
+  if (file->leased_recall_count == recall_count || RIDGE_IS_BUG_PLANTED("pages-cached-without-lease"))
+    co_return {};
+  RIDGE_RECORD_BRANCH("pages leased again after a recall");
+  RIDGE_CO_TRY(co_await reopen_file(inode_id));
+  file->leased_recall_count = std::max(file->leased_recall_count, recall_count);
+  co_return {};
+}
+
 Task<> ContentLeases::renew_leases(ShardState& shard) {
   for (TimePoint next_renewal_time = TimePoint::min();;) {
     while (!shard.is_renewal_requested && get_time() < next_renewal_time)

@@ -44,6 +44,9 @@ class ContentLeases final : private ContentRecallHandler {
   // result, which identifies an uninterrupted time of validity.
   Task<Result<uint64_t>> wait_until_valid(InodeId inode_id);
   bool is_valid(InodeId inode_id, uint64_t epoch);
+  // A recall ends the lease on the file's pages. Call this between those two as well, at a time from which
+  // drop_pages() covers the read.
+  Task<Status> lease_pages(InodeId inode_id);
   TimePoint get_expiry_time(InodeId inode_id) { return get_shard(get_shard_id(inode_id)).valid_until; }
   RangeLeases& get_range_leases() { return range_leases_; }
 
@@ -55,6 +58,7 @@ class ContentLeases final : private ContentRecallHandler {
     FileVersion version;  // The cache has nothing older, or is being told.
     uint64_t recall_count = 0;
     uint64_t refreshed_recall_count = 0;
+    uint64_t leased_recall_count = 0;  // The pages are leased while it equals `recall_count`.
     Semaphore refresh_mutex{1};
   };
   struct ShardState {

@@ -48,7 +48,8 @@ Task<> FailedSaveService::erase_save_log() {
 }
 
 void FailedSaveService::store_flag(Transaction& transaction, Inode& inode, FailedSave failed_save) {
-  if (failed_save == FailedSave::kMappedStores) state_.shard.get_leases().recall_content_leases(inode.id);
+  if (failed_save == FailedSave::kMappedStores)
+    state_.shard.get_leases().recall_content_leases(inode.id, ContentChange::kAttributes);
   FileEdit edit(state_, transaction, inode);
   edit.get_editor().set_failed_save(failed_save);
   edit.finish_and_store();

@@ -1,5 +1,7 @@
 #include "meta/files/file_edit.h"
 
+#include <sys/stat.h>
+
 #include <cmath>
 
 #include "base/simulation_hooks.h"
@@ -150,8 +152,13 @@ bool FileEdit::finish(const QueueUpdate& update) {
   InodeContents& contents = inode_.contents;
   contents.save_history = {};
   // A new file has no layout before the edit.
-  if (contents.layout.data_generation != old_data_generation_ && old_layout_version_ != 0)
-    state_.shard.get_leases().recall_content_leases(inode_.id);
+  if (contents.layout.data_generation != old_data_generation_ && old_layout_version_ != 0) {
+    // The caller may still clear the set-id bits.
+    const bool keeps_attributes = contents.layout.size == old_size_ && inode_.mode == old_mode_ &&
+                                  (inode_.mode & (S_ISUID | S_ISGID)) == 0;
+    state_.shard.get_leases().recall_content_leases(
+        inode_.id, keeps_attributes ? ContentChange::kBytes : ContentChange::kAttributes);
+  }
   for (auto* snapshot : {&contents.layout.retained_snapshot, &contents.layout.candidate_snapshot}) {
     if (*snapshot && (*snapshot)->generation >= old_data_generation_)
       (*snapshot)->end_time = get_runtime().get_wall_time();

@@ -71,6 +71,8 @@ class FileEdit final : public ChunkStore {
   uint64_t old_layout_version_;
   Generation old_data_generation_;
   SessionId old_truncating_session_id_;
+  uint64_t old_size_ = inode_.contents.layout.size;
+  uint32_t old_mode_ = inode_.mode;
   bool had_failed_save_ = inode_.contents.layout.failed_save != FailedSave::kNone;
   absl::btree_set<ChunkIndex> logged_chunk_indexes_;
   std::vector<Chunk> released_chunks_;

@@ -87,9 +87,14 @@ void ContentLeaseTable::send_recalls(SessionId session_id, InodeId inode_id) {
   }
 }
 
-void ContentLeaseTable::recall_leases(InodeId inode_id, const RequestHeader* header) {
-  for (const SessionId session_id : opens_.list_sessions(inode_id)) {
-    if (header == nullptr || session_id != header->session_id) send_recalls(session_id, inode_id);
+void ContentLeaseTable::recall_leases(InodeId inode_id, ContentChange change, const RequestHeader* header) {
+  std::vector<SessionId> session_ids;
+  std::ranges::copy((change == ContentChange::kBytes ? page_leases_ : opens_).list_sessions(inode_id),
+                    std::back_inserter(session_ids));
+  for (const SessionId session_id : session_ids) {
+    if (header != nullptr && session_id == header->session_id) continue;
+    remove_page_lease(inode_id, session_id);
+    send_recalls(session_id, inode_id);
   }
   if (header != nullptr && !invalidations_.empty()) invalidated_inode_ids_.push_back(inode_id);
 }

@@ -9,10 +9,18 @@
 
 namespace ridge {
 
+enum class ContentChange : uint8_t {
+  kBytes,       // The size, mode and owner stay.
+  kAttributes,  // One of those may change too.
+};
+
 // The leases on what mounts' kernels cache of open files (specs/contents.pml).
 //
 // A holder's content leases cover its session's files in the OpenTable. Such a holder is stored, and the next
 // leader treats all files as covered until the holder has opened its files again.
+//
+// The lease on the size, mode and owner lasts as long as the open. That on the pages ends with a recall, and
+// the next open of the file renews it.
 class ContentLeaseTable {
  public:
   using InodeIds = absl::InlinedVector<InodeId, 1>;
@@ -25,8 +33,16 @@ class ContentLeaseTable {
   void extend_validity(Transaction& transaction, LeaseHolder& holder);
   static void erase_stored_holder(Transaction& transaction, LeaseHolder& holder);
 
+  void add_page_lease(InodeId inode_id, SessionId session_id) {
+    page_leases_.insert_open(inode_id, session_id);
+  }
+  // Call it when the file leaves the OpenTable.
+  void remove_page_lease(InodeId inode_id, SessionId session_id) {
+    page_leases_.erase_open(inode_id, session_id);
+  }
+
   // Recalls the leases of the sessions other than that of `header`, which is null outside a request.
-  void recall_leases(InodeId inode_id, const RequestHeader* header);
+  void recall_leases(InodeId inode_id, ContentChange change, const RequestHeader* header);
   // The session's files are about to leave the OpenTable, although it may still have them open.
   void recall_session_leases(SessionId session_id) { send_recalls(session_id, kAllFiles); }
   // These two concern the recalled leases of the sessions other than `writer_id`.
@@ -57,6 +73,7 @@ class ContentLeaseTable {
   HolderTable& holders_;
   const OpenTable& opens_;
   Condition& maintenance_needed_;
+  OpenTable page_leases_;  // A subset of `opens_`.
   // The last one of each file and holder. Those of kAllFiles apply to every file.
   absl::btree_map<std::pair<InodeId, HolderKey>, Invalidation> invalidations_;
   InodeIds invalidated_inode_ids_;  // Of the present request.

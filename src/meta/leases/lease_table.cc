@@ -43,10 +43,10 @@ SessionId LeaseTable::get_request_session_id() const {
   return header == nullptr ? SessionId{} : header->session_id;
 }
 
-void LeaseTable::recall_content_leases(InodeId inode_id) {
+void LeaseTable::recall_content_leases(InodeId inode_id, ContentChange change) {
   // This adds the files that were opened under a lease to the OpenTable.
   metadata_.recall_leases({inode_id, LeaseKind::kInode});
-  contents_.recall_leases(inode_id, metadata_.get_request_header());
+  contents_.recall_leases(inode_id, change, metadata_.get_request_header());
 }
 
 Task<Result<PollRecallsReply>> LeaseTable::poll_recalls(const Identity& /*identity*/,

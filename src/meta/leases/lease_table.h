@@ -63,7 +63,7 @@ class LeaseTable {
   // Call it before another shard may reveal a change that recalled leases here.
   Task<> wait_for_recalls() { return wait_for_barrier(metadata_.get_last_barrier()); }
 
-  void recall_content_leases(InodeId inode_id);
+  void recall_content_leases(InodeId inode_id, ContentChange change);
   bool is_invalidation_pending(InodeId inode_id, SessionId writer_id) const {
     return contents_.is_invalidation_pending(inode_id, writer_id);
   }
@@ -71,6 +71,7 @@ class LeaseTable {
     return contents_.wait_for_invalidation(inode_id, writer_id);
   }
 
+  ContentLeaseTable& get_contents() { return contents_; }
   RangeLeaseTable& get_ranges() { return ranges_; }
 
  private:

@@ -94,7 +94,9 @@ InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_loc
       [this](SessionId session_id, InodeId inode_id, TimePoint last_use_time) {
         shard_.get_file_reads().record_read(inode_id, session_id);
         const SessionTable::Session* session = shard_.get_sessions().find_active(session_id);
-        if (session != nullptr && session->keeps_files_open) record_open(session_id, inode_id, last_use_time);
+        if (session == nullptr || !session->keeps_files_open) return;
+        record_open(session_id, inode_id, last_use_time);
+        shard_.get_leases().get_contents().add_page_lease(inode_id, session_id);
       });
   tasks_.spawn(reclaim_orphans());
   tasks_.spawn(end_retentions());
@@ -115,12 +117,16 @@ Status InodeLifetime::register_session(RequestContext& context) {
 void InodeLifetime::record_open(SessionId session_id, InodeId inode_id, TimePoint open_time) {
   const auto [entry, is_new] = open_times_[session_id].try_emplace(inode_id, open_time);
   entry->second = std::max(entry->second, open_time);
-  if (is_new) shard_.get_opens().insert_open(inode_id, session_id);
+  if (is_new) {
+    shard_.get_opens().insert_open(inode_id, session_id);
+    shard_.get_leases().get_contents().add_page_lease(inode_id, session_id);
+  }
   reported_closes_.erase_open(inode_id, session_id);
 }
 
 void InodeLifetime::record_open(RequestContext& context, InodeId inode_id, const OpenOptions& open) {
   record_open(context.session_id, inode_id, get_time());
+  shard_.get_leases().get_contents().add_page_lease(inode_id, context.session_id);
   // A mount's request for a range lease follows, and then needs no log write of its own.
   stored_opens_.store_open(context.transaction, context.session_id, inode_id,
                            (open.access & kWriteAccess) != 0 ? OpenState::kWritable : OpenState::kReadOnly);
@@ -213,6 +219,7 @@ void InodeLifetime::release_opens_before(SessionId session_id, TimePoint end_tim
     const auto& [inode_id, open_time] = entry;
     if (open_time >= end_time) return false;
     opens.erase_open(inode_id, session_id);
+    shard_.get_leases().get_contents().remove_page_lease(inode_id, session_id);
     // A mapping is read without requests. Only a session that has the file open can have buffered writes.
     if (opens.is_open(inode_id)) shard_.get_file_reads().record_read(inode_id, session_id);
     reported_closes_.erase_open(inode_id, session_id);

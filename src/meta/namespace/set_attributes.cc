@@ -63,7 +63,7 @@ Result<InodeReply> store_changed_inode(Namespace& services, RequestContext& cont
   }
   // A mount's kernel checks permissions against its cached mode and owner of an open file.
   if (inode.type == FileType::kRegular && changes_permissions(request.change))
-    services.shard.get_leases().recall_content_leases(inode.id);
+    services.shard.get_leases().recall_content_leases(inode.id, ContentChange::kAttributes);
   services.shard.get_inodes().store(context.transaction, inode);
   return open_inode(services, context, inode, request.open);
 }

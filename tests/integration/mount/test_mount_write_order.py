@@ -96,6 +96,24 @@ def test_saved_store_replaces_an_unsaved_write(directories):
     assert (directories[0] / "file").read_bytes() == b"data"
 
 
+@pytest.mark.parametrize("reopens_file", [False, True])
+def test_mapping_shows_each_overwrite_after_any_number_of_unread_ones(directories, reopens_file):
+    (directories[0] / "file").write_bytes(b"\0")
+    values = iter(range(1, 256))
+    with open(directories[0] / "file", "r+b", 0) as writer:
+        for _ in range(8 if reopens_file else 1):
+            with (open(directories[1] / "file", "rb") as reader,
+                  mmap.mmap(reader.fileno(), 1, prot=mmap.PROT_READ) as mapping):
+                for save_count in [1, 1, 3, 1, 2]:
+                    for _ in range(save_count):
+                        value = next(values)
+                        os.pwrite(writer.fileno(), bytes([value]), 0)
+                        os.fsync(writer.fileno())
+                    assert mapping[0] == value
+                os.pwrite(writer.fileno(), bytes([next(values)]), 0)
+                os.fsync(writer.fileno())
+
+
 def test_recall_does_not_divide_a_long_writev(directories):
     """The kernel splits it into requests of 256 segments."""
     record = b"a" * 599 + b"\n"

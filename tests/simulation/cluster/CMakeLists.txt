@@ -50,6 +50,7 @@ ridge_add_planted_bug_test(cache-ignores-blob-id "stale read|corrupt read|two ve
 ridge_add_planted_bug_test(close-forgets-unsynced-bytes "false confirmation: a sync")
 ridge_add_planted_bug_test(commit-onto-removed-target "data loss" --fault remove-server)
 ridge_add_planted_bug_test(commit-without-quorum "stale read|wrong names" --fault isolate-leader)
+ridge_add_planted_bug_test(pages-cached-without-lease "stale page" --page-cache-only)
 ridge_add_planted_bug_test(content-leases-lost-in-failover "stale page" --fault isolate-leader --page-cache-only)
 ridge_add_planted_bug_test(convert-from-fetched-layout "last copy: conversions")
 ridge_add_planted_bug_test(diff-counts-undone-removal "backup diff omits a restored file")

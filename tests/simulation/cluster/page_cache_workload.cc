@@ -140,9 +140,12 @@ class PageCacheWorkload final : public Workload {
     for (const TimePoint end_time = get_time() + get_random_duration(0s, duration_); get_time() < end_time;
          co_await sleep_for(get_random_duration(1ms, duration_ / 100))) {
       if (cached.generation) continue;
+      // Several saves can then follow one recall.
+      if (draw_boolean(0.2)) co_await sleep_for(get_random_duration(0s, duration_ / 20));
       RIDGE_CO_ASSIGN(const uint64_t epoch, co_await leases.wait_until_valid(file.inode_id));
       // The kernel's invalidation waits for a page that is being read, and then drops it.
       const uint64_t invalidation_count = cached.invalidation_count;
+      RIDGE_CO_TRY(co_await leases.lease_pages(file.inode_id));
       RIDGE_CO_ASSIGN(const InodeReply reply, co_await client.get_namespace().get_inode({}, file.inode_id));
       if (cached.invalidation_count == invalidation_count && leases.is_valid(file.inode_id, epoch))
         cached.generation = reply.attributes.data_generation;

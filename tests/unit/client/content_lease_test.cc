@@ -34,7 +34,14 @@ class ContentLeasing : public ClientFixture, private ExternalCache {
     return client->put_file(root_user, links.back(), to_chain(make_random_data(size)));
   }
 
+  Task<> cache_pages() {
+    should_cache_pages_ = true;
+    EXPECT_TRUE(co_await wait_until([this] { return !should_cache_pages_; }, 60s));
+  }
+
   std::vector<Link> links;
+  bool uses_leases = true;
+  int drop_count = 0;
   InodeId inode_id{};  // Of the last link.
   uint64_t cached_size = 0;
   uint32_t cached_mode = 0;
@@ -44,7 +51,7 @@ class ContentLeasing : public ClientFixture, private ExternalCache {
 
  private:
   Task<> run_mount() {
-    CO_ASSERT_ASSIGN(const auto mount, co_await connect_client({.uses_leases = true}));
+    CO_ASSERT_ASSIGN(const auto mount, co_await connect_client({.uses_leases = uses_leases}));
     mount_ = mount.get();
     ContentLeases leases(mount->get_shard_caller(), mount->get_namespace().get_leases(), *this);
     std::vector<OpenFile> files;
@@ -54,7 +61,12 @@ class ContentLeasing : public ClientFixture, private ExternalCache {
       CO_ASSERT_OK(co_await leases.add_file(file.get_cached_attributes(), recall_count));
       cached_page_ids.insert(files.emplace_back(std::move(file)).get_inode_id());
     }
-    while (!should_close_files) co_await sleep_for(100ms);
+    for (; !should_close_files; co_await sleep_for(100ms)) {
+      if (!should_cache_pages_) continue;
+      CO_ASSERT_OK(co_await leases.lease_pages(inode_id));
+      cached_page_ids.insert(inode_id);
+      should_cache_pages_ = false;
+    }
     for (const OpenFile& file : std::exchange(files, {})) leases.remove_file(file.get_inode_id());
     co_await sleep_for(1h);
   }
@@ -62,6 +74,7 @@ class ContentLeasing : public ClientFixture, private ExternalCache {
   Task<> flush_leased_writes(InodeId /*inode_id*/) override { co_return; }
   Task<> drop_pages(InodeId changed_id) override {
     cached_page_ids.erase(changed_id);
+    ++drop_count;
     co_return;
   }
   Task<> refresh_size(InodeId changed_id) override {
@@ -72,6 +85,7 @@ class ContentLeasing : public ClientFixture, private ExternalCache {
   }
 
   Client* mount_ = nullptr;
+  bool should_cache_pages_ = false;
 };
 
 SIMULATION_TEST_F(ContentLeasing, EveryKindOfSaveWaitsForTheRefresh) {
@@ -90,8 +104,37 @@ SIMULATION_TEST_F(ContentLeasing, EveryKindOfSaveWaitsForTheRefresh) {
   EXPECT_EQ(cached_size, 4U);
   CO_ASSERT_OK(co_await file.truncate(5));
   EXPECT_EQ(std::exchange(cached_size, 0), 5U);
+  co_await cache_pages();
   CO_ASSERT_OK(co_await file.punch_hole({0, 2}));
+  EXPECT_FALSE(cached_page_ids.contains(inode_id));
   EXPECT_EQ(cached_size, 5U);
+}
+
+SIMULATION_TEST_F(ContentLeasing, OverwriteRecallsOnlyAMountThatHasCachedPagesSinceItsLastRecall) {
+  // A lease on the inode would count as an open.
+  uses_leases = false;
+  CO_ASSERT_OK(co_await start_with_files());
+  CO_ASSERT_OK(co_await put_bytes(8));
+  for (int round = 1; round <= 3; ++round) {
+    for (int index = 0; index < 5; ++index) CO_ASSERT_OK(co_await put_bytes(8));
+    EXPECT_EQ(drop_count, round);
+    co_await sleep_for(2 * kKeepAliveInterval);
+    CO_ASSERT_OK(co_await put_bytes(8));
+    EXPECT_EQ(drop_count, round);
+    co_await cache_pages();
+    CO_ASSERT_OK(co_await put_bytes(8));
+    EXPECT_FALSE(cached_page_ids.contains(inode_id));
+  }
+}
+
+SIMULATION_TEST_F(ContentLeasing, OverwriteThatClearsASetIdBitWaitsForTheRefresh) {
+  CO_ASSERT_OK(co_await start_with_files());
+  CO_ASSERT_OK(co_await put_bytes(8));
+  CO_ASSERT_OK(co_await client->set_attributes(root_user, inode_id, {.mode = 04777}));
+  CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file({.user_id = 1000}, inode_id, O_WRONLY));
+  CO_ASSERT_OK(co_await file.write(0, to_chain("a")));
+  CO_ASSERT_OK(co_await file.sync());
+  EXPECT_EQ(cached_mode, 0777U);
 }
 
 SIMULATION_TEST_F(ContentLeasing, PutThroughANameOnAnotherShardWaitsForTheRefresh) {
