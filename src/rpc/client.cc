@@ -51,14 +51,14 @@ class RpcClient::Implementation {
                                               options);
   }
 
-  void set_local_dispatcher(const Address& address, std::shared_ptr<Dispatcher> dispatcher) {
+  void set_local_dispatcher(const Address& address, std::shared_ptr<RpcDispatcher> dispatcher) {
     local_dispatchers_[address] = std::move(dispatcher);
   }
 
   size_t get_connection_count() const { return connections_.size(); }
 
  private:
-  Task<Result<ReceivedMessage>> call_local(std::shared_ptr<Dispatcher> dispatcher, Route route,
+  Task<Result<ReceivedMessage>> call_local(std::shared_ptr<RpcDispatcher> dispatcher, Route route,
                                            MethodId method, EncodedMessage request, Duration timeout) {
     // As with a remote call, the handler never runs inside the caller.
     co_await yield_now();
@@ -131,7 +131,7 @@ class RpcClient::Implementation {
 
   Key key_;
   TransportOptions options_;
-  absl::flat_hash_map<Address, std::shared_ptr<Dispatcher>> local_dispatchers_;
+  absl::flat_hash_map<Address, std::shared_ptr<RpcDispatcher>> local_dispatchers_;
   absl::flat_hash_map<Address, std::shared_ptr<ClientConnection>> connections_by_address_;
   // Every open connection, retired ones included, in a deterministic order.
   std::list<ClientConnection*> connections_;

@@ -54,12 +54,12 @@ Status check_role(const Identity& identity, MethodId method, Role minimum_role) 
                     get_role_name(minimum_role), identity.name, get_role_name(identity.role));
 }
 
-void Dispatcher::remove_route(Route route, const HandlerTable& table) {
+void RpcDispatcher::remove_route(Route route, const HandlerTable& table) {
   const auto entry = tables_.find(route);
   if (entry != tables_.end() && entry->second == &table) tables_.erase(entry);
 }
 
-void Dispatcher::dispatch(IncomingRequest request) {
+void RpcDispatcher::dispatch(IncomingRequest request) {
   const auto entry = tables_.find(request.route);
   if (entry == tables_.end()) {
     request.origin->send_reply(
@@ -82,7 +82,7 @@ void Dispatcher::dispatch(IncomingRequest request) {
 
 class RpcService::Implementation {
  public:
-  Implementation(std::shared_ptr<Dispatcher> dispatcher, Route route)
+  Implementation(std::shared_ptr<RpcDispatcher> dispatcher, Route route)
       : dispatcher_(std::move(dispatcher)), route_(route) {
     dispatcher_->add_route(route_, table_);
   }
@@ -96,7 +96,7 @@ class RpcService::Implementation {
   HandlerTable::Entry& get_entry(MethodId method) { return table_.entries.at(method); }
 
  private:
-  std::shared_ptr<Dispatcher> dispatcher_;
+  std::shared_ptr<RpcDispatcher> dispatcher_;
   Route route_;
   HandlerTable table_;
 };

@@ -62,9 +62,9 @@ struct HandlerTable {
 };
 
 // Starts the handler of each request. A server and its services share it, so either may be destroyed first.
-class Dispatcher {
+class RpcDispatcher {
  public:
-  explicit Dispatcher(const ServerLimits& limits)
+  explicit RpcDispatcher(const ServerLimits& limits)
       : client_memory_(limits.client_request_bytes), server_memory_(limits.server_request_bytes) {}
 
   void add_route(Route route, HandlerTable& table) { tables_[route] = &table; }

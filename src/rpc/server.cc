@@ -29,12 +29,12 @@ class RpcServer::Implementation {
         cluster_secret_(cluster_secret),
         options_(options),
         limits_(limits),
-        dispatcher_(std::make_shared<Dispatcher>(limits)) {
+        dispatcher_(std::make_shared<RpcDispatcher>(limits)) {
     tasks_.spawn(accept_connections());
   }
 
   Address get_local_address() const { return listener_->get_local_address(); }
-  const std::shared_ptr<Dispatcher>& get_dispatcher() const { return dispatcher_; }
+  const std::shared_ptr<RpcDispatcher>& get_dispatcher() const { return dispatcher_; }
   const ClusterSecret& get_cluster_secret() const { return cluster_secret_; }
 
   void revoke_keys(std::span<const uint64_t> key_ids) {
@@ -135,7 +135,7 @@ class RpcServer::Implementation {
   TransportOptions options_;
   ServerLimits limits_;
   absl::flat_hash_set<uint64_t> revoked_key_ids_;
-  std::shared_ptr<Dispatcher> dispatcher_;
+  std::shared_ptr<RpcDispatcher> dispatcher_;
   absl::btree_map<uint64_t, PendingHandshake*> handshakes_;
   std::list<ServerConnection*> connections_;
   uint64_t next_handshake_id_ = 0;
@@ -164,7 +164,7 @@ Task<Result<EncodedMessage>> RpcServer::dispatch_request(Identity caller, Route 
   return implementation_->dispatch_request(std::move(caller), route, method, std::move(message));
 }
 
-const std::shared_ptr<Dispatcher>& RpcServer::get_dispatcher() const {
+const std::shared_ptr<RpcDispatcher>& RpcServer::get_dispatcher() const {
   return implementation_->get_dispatcher();
 }
 

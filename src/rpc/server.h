@@ -11,7 +11,7 @@
 
 namespace ridge {
 
-class Dispatcher;
+class RpcDispatcher;
 
 struct ServerLimits {
   // The memory of the requests in progress from roles below kServer. At the limit their connections are not
@@ -55,7 +55,7 @@ class RpcServer {
   friend class RpcClient;
   friend class RpcService;
 
-  const std::shared_ptr<Dispatcher>& get_dispatcher() const;
+  const std::shared_ptr<RpcDispatcher>& get_dispatcher() const;
 
   class Implementation;
   std::unique_ptr<Implementation> implementation_;

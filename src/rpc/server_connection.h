@@ -10,7 +10,7 @@ namespace ridge {
 // The server's end of an authenticated connection. Running handlers keep it alive after it has closed.
 class ServerConnection final : public RequestOrigin, public std::enable_shared_from_this<ServerConnection> {
  public:
-  ServerConnection(Identity identity, Dispatcher& dispatcher, const ServerLimits& limits,
+  ServerConnection(Identity identity, RpcDispatcher& dispatcher, const ServerLimits& limits,
                    const absl::flat_hash_set<uint64_t>& revoked_key_ids)
       : RequestOrigin(std::move(identity)),
         dispatcher_(dispatcher),
@@ -34,14 +34,14 @@ class ServerConnection final : public RequestOrigin, public std::enable_shared_f
   // Runs while a large batch of replies is being written.
   Task<> monitor_replies();
   bool is_reply_memory_full() const { return dispatcher_.get_reply_bytes() >= limits_.total_reply_bytes; }
-  // Brings the connection's part of Dispatcher::get_reply_bytes() up to date.
+  // Brings the connection's part of RpcDispatcher::get_reply_bytes() up to date.
   void update_reply_charge();
   void record_progress();
   void send_frame(FrameHeader header, std::string_view fields = {}, ByteChain attachments = {});
   void close(Error reason);
 
   // Used only during serve().
-  Dispatcher& dispatcher_;
+  RpcDispatcher& dispatcher_;
   const ServerLimits& limits_;
   const absl::flat_hash_set<uint64_t>& revoked_key_ids_;
 
