@@ -4,8 +4,12 @@
  *
  * Each action is atomic, but a vote or an acknowledgement stays with its receiver, who may act on it at any
  * later time, also after the sender has restarted. Handshake replies arrive one at a time. One disk may
- * become old, once. Of five voters a handshake may omit any one, although the source omits only one that has
- * lost its log. Membership changes are not modelled. Each BUG_ macro removes one part of the rule.
+ * become old, once. Of four or five voters a handshake may omit any one, which keeps running. That covers a
+ * lost log, and a silent voter with witnesses that are wrong in any way.
+ *
+ * With WITNESSES, two disks may become old, if the witnesses have recorded a later sequence of at least one.
+ * A handshake then omits a voter only if all replies come from current logs. The witnesses are one register
+ * for each node. Membership changes are not modelled. Each BUG_ macro removes one part of the rule.
  */
 
 #ifndef NODE_COUNT
@@ -24,6 +28,16 @@
 #define CANDIDATES 255 /* The set of nodes that may campaign. */
 #endif
 
+/* The set of nodes whose disks may become old. Node 0 is the first leader, and followers are symmetric. */
+#ifndef OLD_NODES
+#define OLD_NODES 3
+#endif
+#ifdef WITNESSES
+#define OLD_DISK_COUNT 2
+#else
+#define OLD_DISK_COUNT 1
+#endif
+
 #define MAJORITY (NODE_COUNT / 2 + 1)
 #ifdef BUG_MAJORITY_HANDSHAKE
 #define HANDSHAKE_QUORUM MAJORITY
@@ -39,6 +53,14 @@
 
 mtype = { FOLLOWER, CANDIDATE, LEADER, COLLECTING_TERMS, COLLECTING_LOGS };
 #define IS_RECOVERING(n) (node[n].role == COLLECTING_TERMS || node[n].role == COLLECTING_LOGS)
+#ifdef BUG_NO_WITNESS
+#define IS_CONFIRMED(n) true
+#else
+#define IS_CONFIRMED(n) (witnessed_sequence[n] <= node[n].sequence)
+#endif
+#define IS_CURRENT(n) (IS_CONFIRMED(n) || (!IS_RECOVERING(n) && POSITION(n) >= node[n].vote_floor))
+#define HAS_HANDSHAKE_QUORUM(n) \
+  (COUNT_BITS(node[n].replies) >= (node[n].has_unconfirmed_reply -> NODE_COUNT : HANDSHAKE_QUORUM))
 
 typedef Node {
   /* Durable. */
@@ -46,7 +68,9 @@ typedef Node {
   bool has_voted = true;
   byte length;
   byte log[MAX_LOG];
+  bit sequence;                /* The disk sequence. An old disk has 0. */
   /* In memory. */
+  bool has_unconfirmed_reply;
   mtype role = FOLLOWER;
   byte replies;                /* A set of nodes: votes, or handshake replies. */
   byte fence_term;             /* While COLLECTING_TERMS, the highest term reported. */
@@ -58,7 +82,9 @@ typedef Node {
 
 Node node[NODE_COUNT];
 byte restart_count;
-bool has_old_disk;
+byte old_disks;                /* A set of nodes. */
+bool has_unrecorded_old_disk;
+bit witnessed_sequence[NODE_COUNT];
 byte elected_terms = BIT(1);
 byte committed_log[MAX_LOG];
 byte commit_term[MAX_LOG];
@@ -88,6 +114,7 @@ inline restart(n) {
   restart_count++;
   clear_role(n);
   node[n].vote_floor = 0;
+  node[n].has_unconfirmed_reply = false;
 #ifdef BUG_NO_RECOVERY
   node[n].role = FOLLOWER;
   node[n].fence_term = 0;
@@ -102,7 +129,13 @@ inline restart(n) {
 }
 
 inline restore_old_disk(n) {
-  has_old_disk = true;
+#ifdef WITNESSES
+  old_disks = old_disks | BIT(n);
+  has_unrecorded_old_disk = has_unrecorded_old_disk || !witnessed_sequence[n];
+#else
+  old_disks = OLD_NODES;
+#endif
+  node[n].sequence = 0;
   node[n].term = 1;
   node[n].has_voted = true;
   node[n].length = 0;
@@ -209,15 +242,23 @@ inline admit(n, peer) {
   node[n].admission[peer] = 0;
   node[peer].role = FOLLOWER;
   node[peer].replies = 0;
+  node[peer].has_unconfirmed_reply = false;
   node[peer].fence_term = node[n].term;
   node[peer].vote_floor = 0
 }
 
+inline add_reply(n, peer) {
+#ifdef WITNESSES
+  node[n].has_unconfirmed_reply = node[n].has_unconfirmed_reply || !IS_CURRENT(n) || !IS_CURRENT(peer);
+#endif
+  node[n].replies = node[n].replies | BIT(peer)
+}
+
 inline receive_term(n, peer) {
-  node[n].replies = node[n].replies | BIT(peer);
+  add_reply(n, peer);
   node[n].fence_term = MAX(node[n].fence_term, node[peer].term);
   if
-  :: COUNT_BITS(node[n].replies) >= HANDSHAKE_QUORUM ->
+  :: HAS_HANDSHAKE_QUORUM(n) ->
 #ifdef BUG_NO_FENCE
      node[n].fence_term = 0;
 #else
@@ -225,6 +266,7 @@ inline receive_term(n, peer) {
 #endif
      adopt_term(n, node[n].fence_term);
      node[n].role = COLLECTING_LOGS;
+     node[n].has_unconfirmed_reply = false;
      node[n].replies = BIT(n)
   :: else
   fi
@@ -232,12 +274,12 @@ inline receive_term(n, peer) {
 
 inline receive_position(n, peer) {
   adopt_term(peer, node[n].fence_term);
-  node[n].replies = node[n].replies | BIT(peer);
+  add_reply(n, peer);
 #ifndef BUG_NO_VOTE_FLOOR
   node[n].vote_floor = MAX(node[n].vote_floor, POSITION(peer));
 #endif
   if
-  :: COUNT_BITS(node[n].replies) >= HANDSHAKE_QUORUM -> node[n].role = FOLLOWER; node[n].replies = 0
+  :: HAS_HANDSHAKE_QUORUM(n) -> node[n].role = FOLLOWER; node[n].replies = 0; node[n].has_unconfirmed_reply = false
   :: else
   fi
 }
@@ -245,6 +287,14 @@ inline receive_position(n, peer) {
 #define CAN_REACH(n, peer, sender_role) \
   (n != peer && node[n].role == sender_role && node[peer].term <= node[n].term)
 #define AWAITS(n, peer, phase) (node[n].role == phase && !(node[n].replies & BIT(peer)))
+
+#ifdef BUG_RECORD_WHILE_RECOVERING
+#define CAN_RECORD(n) true
+#else
+#define CAN_RECORD(n) IS_CURRENT(n)
+#endif
+#define REMAINING_OLD_DISKS MAX(OLD_DISK_COUNT - COUNT_BITS(old_disks), 0)
+#define CAN_BECOME_OLD(n) ((OLD_NODES & ~old_disks & BIT(n)) && (!has_unrecorded_old_disk || witnessed_sequence[n]))
 
 #define PEER_ACTIONS(peer) \
   :: d_step { CAN_REACH(_pid, peer, CANDIDATE) -> request_vote(_pid, peer) } \
@@ -261,8 +311,12 @@ end:
   do
   :: d_step { _pid == 0 && node[0].term == 1 && node[0].role == FOLLOWER && restart_count == 0 ->
               node[0].role = LEADER }
-  :: d_step { restart_count + !has_old_disk < MAX_RESTARTS -> restart(_pid) }
-  :: d_step { !has_old_disk && _pid <= 1 -> restore_old_disk(_pid) } /* Followers are symmetric. */
+  :: d_step { restart_count + REMAINING_OLD_DISKS < MAX_RESTARTS -> restart(_pid) }
+  :: d_step { CAN_BECOME_OLD(_pid) -> restore_old_disk(_pid) }
+#ifdef WITNESSES
+  :: d_step { (OLD_NODES & BIT(_pid)) && !node[_pid].sequence && CAN_RECORD(_pid) ->
+              node[_pid].sequence = 1; witnessed_sequence[_pid] = 1 }
+#endif
   :: d_step { (node[_pid].role == FOLLOWER || node[_pid].role == CANDIDATE) && node[_pid].term < MAX_TERM &&
               (CANDIDATES & BIT(_pid)) && POSITION(_pid) >= node[_pid].vote_floor -> start_election(_pid) }
   :: d_step { node[_pid].role == CANDIDATE && COUNT_BITS(node[_pid].replies) >= MAJORITY -> become_leader(_pid) }
@@ -272,8 +326,10 @@ end:
   PEER_ACTIONS(0)
   PEER_ACTIONS(1)
   PEER_ACTIONS(2)
-#if NODE_COUNT == 5
+#if NODE_COUNT >= 4
   PEER_ACTIONS(3)
+#endif
+#if NODE_COUNT == 5
   PEER_ACTIONS(4)
 #endif
   od

@@ -6,6 +6,7 @@
 #include "cluster/map_changes.h"
 #include "cluster/relay_service.h"
 #include "meta/shard_host.h"
+#include "node/disk_sequence.h"
 #include "node/meta_disk_monitor.h"
 #include "node/meta_rebuild.h"
 #include "node/revocation_follower.h"
@@ -53,7 +54,9 @@ class MetaThread {
     std::optional<Status> status;
     std::optional<Error> disk_error;
     Event finished;
+    DiskSequence disk_sequence(options_, identity_.node_id, thread_index_, *replica_host_, connection_);
     TaskGroup tasks;
+    tasks.spawn(disk_sequence.maintain_sequence());
     tasks.spawn(store_result(serve_requests(), status, &finished));
     tasks.spawn(store_result(watch_directory(options_, directory_, thread_index_), status, &finished));
     tasks.spawn(store_result(replica_host_->wait_for_failure(), disk_error, &finished));

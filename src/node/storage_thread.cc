@@ -114,6 +114,8 @@ class StorageThread {
 
   Task<Status> start_target(const std::string& directory, Target& target) {
     server_.revoke_keys(target.get_revoked_key_ids());
+    // After a power cut, the root group may need it in order to elect a leader.
+    if (check_disk_is_unique(directory, target)) target.start_witness(server_);
     co_await connected_.wait();
     RIDGE_CO_TRY(check_disk_is_unique(directory, target));
     const RegisterTargetsRequest request = make_registration({describe_disk(directory, target)});

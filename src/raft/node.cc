@@ -261,10 +261,10 @@ bool Node::conflicts_with_committed_log(Position position) const {
 
 void Node::receive_append(const Member& sender, Message message) {
   if (is_leader()) return;
-  if (get_incarnation(term_) != 0 && has_state() &&
-      (conflicts_with_committed_log(message.position) ||
-       conflicts_with_committed_log({term_, message.term_start_index}))) {
-    // This replica is of another incarnation. Its owner deletes it, and the leader then sends a snapshot.
+  if (has_state() && (conflicts_with_committed_log(message.position) ||
+                      conflicts_with_committed_log({term_, message.term_start_index}))) {
+    // This replica is of another incarnation, or the others have lost its last entries with their disks. Its
+    // owner deletes it, and the leader then sends a snapshot.
     is_removed_ = true;
     return;
   }

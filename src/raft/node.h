@@ -90,6 +90,7 @@ class Node {
   std::vector<MetaNodeId> list_lagging_members() const;
 
   // See ReplicaHost.
+  void confirm_log() { is_log_confirmed_ = true; }
   void override_recovery();
   void force_sole_voter();
 
@@ -97,6 +98,8 @@ class Node {
   // Do not append entries meanwhile.
   bool is_transferring_leadership() const { return transfer_target_.has_value(); }
   bool is_recovering() const { return restart_proof_ && !restart_proof_->get_vote_floor(); }
+  // True if the other members or confirm_log() have shown that the log is not an old copy.
+  bool is_log_current() const { return !restart_proof_ || is_log_confirmed_; }
   // The group has removed this replica, so its data can be deleted.
   bool is_removed() const { return is_removed_; }
   bool has_state() const { return log_.get_last_index() > 0; }
@@ -104,6 +107,7 @@ class Node {
   bool is_changing_members() const { return log_.get_latest_configuration_index() > commit_index_; }
   uint64_t get_term() const { return term_; }
   uint64_t get_commit_index() const { return commit_index_; }
+  uint64_t get_durable_index() const { return durable_index_; }
   uint64_t get_applied_index() const { return applied_index_; }
   const Log& get_log() const { return log_; }
   // Returns the leader if it is this node or was heard from recently, or null.
@@ -257,6 +261,7 @@ class Node {
   bool is_recovery_overridden_ = false;
   // While this replica is a restored backup: the members that have shown a log with entries.
   absl::btree_set<MetaNodeId> unrestored_member_ids_;
+  bool is_log_confirmed_ = false;
   // The senders of requests since the last handshakes. A member that this log lacks may have a newer log.
   std::vector<Member> recent_senders_;
 

@@ -17,6 +17,7 @@ void Node::tick_recovery() {
   if (find_active_leader() != nullptr || !has_state()) return;
   ++recovery_tick_count_;
   if (leader_report_tick_count_ > 0) --leader_report_tick_count_;
+  restart_proof_->tick();
   advance_restart_proof();
   if (restart_proof_) send_handshakes();
 }
@@ -40,7 +41,8 @@ void Node::receive_handshake(const Member& sender, const Message& message) {
                         .position = log_.get_last_position(),
                         .nonce = message.nonce,
                         .leader_id = leader == nullptr ? MetaNodeId{} : leader->id,
-                        .configurations = list_active_configurations()});
+                        .configurations = list_active_configurations(),
+                        .is_log_current = is_log_current()});
   if (const auto iterator = followers_.find(sender.id); iterator != followers_.end()) {
     iterator->second.needs_heartbeat = true;
   }
@@ -53,20 +55,22 @@ void Node::receive_handshake_reply(const Member& sender, Message message) {
     // A disk with another node id takes no message for `sender`, so it is as good as fenced.
     if (message.configurations.empty()) message.term = term_;
     message.position = {};
+    message.is_log_current = false;
     message.configurations = list_active_configurations();
   }
   if (message.configurations.empty()) return restart_proof_->add_lost_log(sender.id);
   if (message.leader_id != MetaNodeId{} && message.leader_id != options_.self.id) {
     leader_report_tick_count_ = kLeaderReportTicks;
   }
-  restart_proof_->add_report(sender.id, {message.term, message.position, std::move(message.configurations)});
+  restart_proof_->add_report(
+      sender.id, {message.term, message.position, std::move(message.configurations), message.is_log_current});
   advance_restart_proof();
 }
 
 void Node::advance_restart_proof() {
   if (!has_state() || !is_vote_durable()) return;
-  restart_proof_->add_report(options_.self.id,
-                             {term_, log_.get_last_position(), list_active_configurations()});
+  restart_proof_->add_report(
+      options_.self.id, {term_, log_.get_last_position(), list_active_configurations(), is_log_current()});
   const bool has_fence_term = restart_proof_->get_fence_term().has_value();
   if (!has_fence_term && (find_active_leader() != nullptr || leader_report_tick_count_ > 0)) return;
 

@@ -6,6 +6,11 @@
 #include "raft/log.h"
 
 namespace ridge::raft {
+namespace {
+
+constexpr uint64_t kMaxReportAgeTicks = 300;
+
+}  // namespace
 
 void RestartProof::add_report(MetaNodeId member_id, Report report) {
   // A restored backup holds no entry that a leader has committed since.
@@ -17,6 +22,11 @@ void RestartProof::add_report(MetaNodeId member_id, Report report) {
 void RestartProof::add_lost_log(MetaNodeId member_id) {
   reports_.erase(member_id);
   lost_member_ids_.insert(member_id);
+}
+
+void RestartProof::tick() {
+  absl::erase_if(reports_, [](const auto& pair) { return pair.second.age_ticks >= kMaxReportAgeTicks; });
+  for (auto& [member_id, report] : reports_) ++report.age_ticks;
 }
 
 void RestartProof::evaluate(Quorum quorum) {
@@ -80,9 +90,12 @@ bool RestartProof::has_quorum(Quorum quorum) const {
     const auto lost_count = std::ranges::count_if(
         configuration.voters, [this](const Member& voter) { return lost_member_ids_.contains(voter.id); });
     const auto majority = voter_count / 2 + 1;
+    const auto current_log_count = std::ranges::count_if(configuration.voters, [this](const Member& voter) {
+      return has_current_report(voter.id) && reports_.at(voter.id).is_log_current;
+    });
+    const auto usable_count = report_count + lost_count == voter_count ? report_count : current_log_count;
     return report_count == voter_count ||
-           (quorum == Quorum::kAllIntactVoters && report_count + lost_count == voter_count &&
-            report_count + majority >= voter_count + 2);
+           (quorum == Quorum::kAllIntactVoters && usable_count + majority >= voter_count + 2);
   });
 }
 

@@ -21,8 +21,9 @@ class RestartProof {
   // How many voters of each configuration form a quorum.
   enum class Quorum : uint8_t {
     kAllVoters,
-    // All that have not lost their logs, if they meet every majority in two members. A silent voter is
-    // awaited, because it may have committed entries with only a minority whose disks are old.
+    // All that have not lost their logs, or those whose logs are known to be current, if they meet every
+    // majority in two members. Otherwise a silent voter is awaited, because it may have committed entries
+    // with only a minority whose disks are old.
     kAllIntactVoters,
     kAnyVoters,  // The operator's override.
   };
@@ -31,12 +32,16 @@ class RestartProof {
     uint64_t term = 0;
     Position last_position;
     std::vector<Configuration> configurations;
+    bool is_log_current = false;
+    uint64_t age_ticks = 0;
   };
 
   // Replaces the member's earlier report. The replica reports on itself too.
   void add_report(MetaNodeId member_id, Report report);
   // Records the member's answer that it has lost its log, until its next report.
   void add_lost_log(MetaNodeId member_id);
+  // Drops the reports of members that have fallen silent, whose logs would otherwise remain the vote floor.
+  void tick();
   // Fixes the fence term if it can, and updates the vote floor.
   void evaluate(Quorum quorum);
 

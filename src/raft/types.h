@@ -104,6 +104,7 @@ struct Message {
   bool is_slow = false;                // kAppendReply: see Node::set_slow().
   bool is_state_machine_lost = false;  // kAppendReply: see Node::mark_state_machine_lost().
   uint64_t term_start_index = 0;       // kAppend: the first entry of the leader's term.
+  bool is_log_current = false;         // kHandshakeReply: see Node::is_log_current().
 };
 
 }  // namespace ridge::raft

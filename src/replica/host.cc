@@ -124,6 +124,18 @@ class ReplicaHost::Implementation {
     return statuses;
   }
 
+  std::vector<LogStatus> list_logs() const {
+    std::vector<LogStatus> logs;
+    for (const auto& [shard_id, replica] : replicas_) {
+      const raft::Node& node = replica->get_node();
+      if (!node.has_state()) continue;
+      logs.push_back({shard_id, node.is_log_current(),
+                      std::min(node.get_commit_index(), node.get_durable_index()),
+                      raft::get_incarnation(node.get_log().get_position(node.get_commit_index()).term)});
+    }
+    return logs;
+  }
+
   bool is_log_stalled() const {
     return log_write_start_time_ && get_time() - *log_write_start_time_ > kStalledWriteAge;
   }
@@ -455,6 +467,22 @@ std::optional<GroupMember> ReplicaHost::find_leader(ShardId shard_id) const {
   Replica* replica = implementation_->find_replica(shard_id);
   const GroupMember* leader = replica == nullptr ? nullptr : replica->get_node().find_active_leader();
   return leader == nullptr ? std::nullopt : std::optional(*leader);
+}
+
+std::vector<LogStatus> ReplicaHost::list_logs() const { return implementation_->list_logs(); }
+
+void ReplicaHost::confirm_log(ShardId shard_id, uint64_t minimum_index, uint64_t minimum_incarnation) {
+  Replica* replica = implementation_->find_replica(shard_id);
+  if (replica == nullptr) return;
+  const raft::Position position = replica->get_node().get_log().get_last_position();
+  if (position.index >= minimum_index && raft::get_incarnation(position.term) >= minimum_incarnation) {
+    replica->get_node().confirm_log();
+  } else {
+    spdlog::warn(
+        "group {}: the log is old: it ends at index {} of incarnation {}, but the witnesses confirm "
+        "index {} and incarnation {}",
+        shard_id, position.index, raft::get_incarnation(position.term), minimum_index, minimum_incarnation);
+  }
 }
 
 Status ReplicaHost::override_recovery(ShardId shard_id) {

@@ -59,6 +59,13 @@ struct GroupStatus {
   Duration log_write_age{};  // Of the pending write of the thread's log, or zero.
 };
 
+struct LogStatus {
+  ShardId shard_id{};
+  bool is_current = false;             // See raft::Node::is_log_current().
+  uint64_t committed_index = 0;        // The log durably holds this entry.
+  uint64_t committed_incarnation = 0;  // Of the last committed entry. See raft/incarnation.h.
+};
+
 struct ReplicaHostOptions {
   std::string log_directory;  // Created if it is missing. Not the directory of the store.
   GroupMember self;
@@ -114,6 +121,12 @@ class ReplicaHost {
   bool is_log_stalled() const;
   // Returns the leader that this node's replica follows or is, if any.
   std::optional<GroupMember> find_leader(ShardId shard_id) const;
+
+  // Of the replicas that have a log, ordered by shard id.
+  std::vector<LogStatus> list_logs() const;
+  // Reports outside evidence that this thread's disk is not old, so that the group need not wait for a silent
+  // voter. It has no effect if the log ends before `minimum_index` or `minimum_incarnation`.
+  void confirm_log(ShardId shard_id, uint64_t minimum_index, uint64_t minimum_incarnation);
 
   // Operator overrides. Both can lose acknowledged writes, and fail with kNotFound without a replica.
   // Lets a recovering replica vote on the evidence of the members that answer now. Call it on each survivor.

@@ -2,8 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/checksum.h"
-#include "base/key_encoding.h"
+#include "runtime/checksummed_file.h"
 
 namespace ridge::storage {
 namespace {
@@ -15,14 +14,10 @@ constexpr Duration kDelayPerByte = 1us;
 
 Task<std::string> ListFile::read_payload(const TargetDirectory& directory, std::string_view name) {
   const std::string path = fmt::format("{}/{}", directory.get_path(), name);
-  const Result<std::string> contents = co_await read_whole_file(path);
-  if (contents && contents->size() >= sizeof(uint32_t)) {
-    std::string_view payload = *contents;
-    const auto checksum = take_key_component<uint32_t>(payload);
-    if (checksum == compute_checksum(payload)) co_return std::string(payload);
-  }
-  if (!contents.has_error_code(ErrorCode::kNotFound))
-    spdlog::warn("ignored {}: {}", path, contents ? "its checksum is wrong" : contents.error().message);
+  Result<std::string> payload = co_await read_checksummed_file(path);
+  if (payload) co_return std::move(*payload);
+  if (!payload.has_error_code(ErrorCode::kNotFound))
+    spdlog::warn("ignored {}: {}", path, payload.error().message);
   co_return std::string();
 }
 
@@ -43,7 +38,7 @@ Task<> ListFile::run_writes() {
     status = co_await directory_.check_presence();
     const uint64_t version = version_;
     const std::string payload = encode_contents_();
-    if (status) status = co_await replace_file(path, make_key(compute_checksum(payload), payload));
+    if (status) status = co_await write_checksummed_file(path, payload);
     attempted_version_ = version;
     if (status) stored_version_ = version;
     write_finished_.notify_all();

@@ -12,6 +12,7 @@
 #include "storage/deferral_budget.h"
 #include "storage/garbage_collector.h"
 #include "storage/log_positions.h"
+#include "storage/witness.h"
 
 namespace ridge {
 namespace {
@@ -235,6 +236,7 @@ class Target::Implementation {
   RevokedKeyList revoked_keys;
   std::optional<storage::ListFile> revocation_file;
   std::optional<storage::LogPositions> log_positions;
+  std::optional<storage::Witness> witness;
   std::optional<TargetService> service;
 };
 
@@ -247,6 +249,7 @@ Task<Result<std::unique_ptr<Target>>> Target::open(TargetOptions options, uint64
   implementation->revocation_file.emplace(directory, kRevocationFileName,
                                           [&revoked_keys] { return encode(revoked_keys); });
   co_await implementation->log_positions.emplace(directory).load_file();
+  co_await implementation->witness.emplace(directory).load_file();
   co_return std::unique_ptr<Target>(new Target(std::move(implementation)));
 }
 
@@ -272,8 +275,13 @@ Task<> Target::restore_damage(std::vector<BlobId> blob_ids) {
   return implementation_->store->restore_damage(std::move(blob_ids));
 }
 
+void Target::start_witness(RpcServer& server) {
+  if (get_id() != TargetId{}) implementation_->witness->start_service(server, get_id());
+}
+
 void Target::start(RpcServer& server, ClusterConnection& connection) {
   RIDGE_ASSERT(get_id() != TargetId{});
+  start_witness(server);
   implementation_->service.emplace(*implementation_->store, *implementation_->log_positions, get_id(), server,
                                    connection);
 }

@@ -57,6 +57,8 @@ class Target {
   // until they have been read. A list of the maximum size is incomplete, and starts a scrub pass.
   Task<> restore_damage(std::vector<BlobId> blob_ids);
 
+  // Serves protocol/witness_messages.h before start(), if the target has an id. `server` must outlive it.
+  void start_witness(RpcServer& server);
   // Serves protocol/storage_messages.h at get_route(get_id()), and starts garbage collection and scrub.
   // Both arguments must outlive the target. The target checks all of its blobs for garbage at the start, and
   // whenever its reconcile_sequence in the cluster map changes.

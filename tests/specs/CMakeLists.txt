@@ -14,6 +14,11 @@ foreach(bug NO_RECOVERY MAJORITY_HANDSHAKE STALE_MATCH NO_ADMISSION_ENTRY NO_FEN
   string(TOLOWER ${bug} name)
   add_model_test(bug_${name} restart fails BUG_${bug})
 endforeach()
+set(witness_bounds WITNESSES NODE_COUNT=4 MAX_LOG=1 MAX_TERM=3 MAX_RESTARTS=2 CANDIDATES=8)
+add_model_test(witnesses restart holds ${witness_bounds} OLD_NODES=6)
+add_model_test(witnesses_and_old_leader restart holds ${witness_bounds})
+add_model_test(bug_no_witness restart fails BUG_NO_WITNESS ${witness_bounds} OLD_NODES=6)
+add_model_test(bug_record_while_recovering restart fails BUG_RECORD_WHILE_RECOVERING ${witness_bounds} OLD_NODES=6)
 
 add_model_test(one_holder lease holds)
 foreach(bug ACCEPT_RECALLED_GRANT KEEP_CACHE_OF_OLD_HOLDER NO_FAILOVER_WAIT RENEW_BEFORE_RECALLS)

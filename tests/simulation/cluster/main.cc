@@ -19,6 +19,7 @@
 #include "simulation/cluster/lost_grant_check.h"
 #include "simulation/cluster/maintenance_check.h"
 #include "simulation/cluster/override_check.h"
+#include "simulation/cluster/power_cut_check.h"
 #include "simulation/cluster/user_redundancy_check.h"
 
 namespace ridge {
@@ -132,6 +133,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   bool should_check_maintenance = false;
   bool is_page_cache_only = false;
   bool should_check_override = false;
+  bool should_check_power_cut = false;
   CLI::App parser("Simulates a cluster under faults, and stops at the first seed that fails.");
   parser.add_option("first_seed", first_seed);
   parser.add_option("seed_count", seed_count);
@@ -140,6 +142,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   parser.add_flag("--maintenance", should_check_maintenance, "Runs only the check of a rack's maintenance");
   parser.add_flag("--page-cache-only", is_page_cache_only, "Runs only that workload, with 1 s leases");
   parser.add_flag("--override", should_check_override, "Runs only the check of overridden shards");
+  parser.add_flag("--power-cut", should_check_power_cut, "Runs only the check of a power cut");
   CLI11_PARSE(parser, argument_count, arguments);
 
   testing::TestEventListeners& listeners = testing::UnitTest::GetInstance()->listeners();
@@ -152,6 +155,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
         [&](ridge::Simulator& simulator) {
           if (should_check_maintenance) return ridge::check_maintenance(simulator);
           if (should_check_override) return ridge::check_override(simulator);
+          if (should_check_power_cut) return ridge::check_power_cut(simulator);
           return ridge::run_scenario(simulator, required_fault_name, is_page_cache_only);
         },
         seed, std::chrono::minutes(20));

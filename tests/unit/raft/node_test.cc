@@ -261,6 +261,61 @@ TEST(RaftNode, FullRestartOfFiveNeedsAllVotersOrAnOverride) {
   }
 }
 
+TEST(RaftNode, SilentVoterIsOmittedOnlyIfFourOfFiveLogsAreConfirmed) {
+  for (const uint32_t voter_count : {3, 5}) {
+    TestGroup group = start_group(voter_count);
+    const uint64_t index = commit_entry(group);
+    for (uint32_t number = 1; number <= voter_count; ++number) group.restart_node(number);
+    group.paused_nodes = {1};
+    group.packets.clear();
+    for (uint32_t number = 2; number <= voter_count; ++number) {
+      EXPECT_EQ(group.find_leader(), 0);
+      group.get_node(number).confirm_log();
+      group.run_ticks(50);
+    }
+    if (voter_count == 5)
+      EXPECT_GT(commit_entry(group), index);
+    else
+      EXPECT_EQ(group.find_leader(), 0);
+  }
+}
+
+TEST(RaftNode, LongestLogOfAVoterThatFallsSilentDoesNotRemainTheVoteFloor) {
+  TestGroup group = start_group(5);
+  group.is_link_blocked = [](uint32_t, uint32_t) { return true; };
+  group.propose_entry(1);
+  group.run_ticks(1);
+  for (uint32_t number = 1; number <= 5; ++number) group.restart_node(number);
+  group.packets.clear();
+  // Node 1 answers handshakes, but never campaigns.
+  for (int round = 0; round < 200 && group.get_node(2).is_recovering(); ++round) {
+    for (uint32_t number = 1; number <= 5; ++number) group.advance_disk(number);
+    if (round % 20 == 0)
+      for (uint32_t number = 2; number <= 5; ++number) group.tick_node(number);
+    for (TestGroup::Packet& packet : std::exchange(group.packets, {}))
+      group.deliver_packet(std::move(packet));
+  }
+  ASSERT_FALSE(group.get_node(2).is_recovering());
+  group.paused_nodes = {1};
+  group.is_link_blocked = [](uint32_t, uint32_t) { return false; };
+  for (uint32_t number = 2; number <= 5; ++number) group.get_node(number).confirm_log();
+  group.run_ticks(100);
+  EXPECT_EQ(group.find_leader(), 0);
+  group.run_ticks(300);
+  commit_entry(group);
+}
+
+TEST(RaftNode, ReplicaWhoseCommittedEntryTheLeaderLacksIsRemoved) {
+  TestGroup group = start_group(5);
+  const uint64_t index = commit_entry(group);
+  Node& node = group.get_node(1);
+  node.receive_message(TestGroup::make_member(2), {.type = MessageType::kAppend,
+                                                   .term = node.get_term() + 1,
+                                                   .position = node.get_log().get_position(index - 1),
+                                                   .term_start_index = index});
+  EXPECT_TRUE(node.is_removed());
+}
+
 TEST(RaftNode, OverrideLetsTwoOfThreeStart) {
   TestGroup group = start_group(3);
   for (uint32_t number = 1; number <= 3; ++number) group.restart_node(number);

@@ -1,0 +1,179 @@
+#include "node/disk_sequence.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+
+#include "base/simulation_hooks.h"
+#include "node/meta_directory.h"
+#include "node/server_connection.h"
+#include "runtime/checksummed_file.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kWitnessCount = 9;
+// A smaller group cannot omit a voter from a restart proof.
+constexpr int64_t kMinMetaNodeCount = 4;
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kUpdateInterval = 1s;
+// The answer of a slow voter is better evidence than that of the witnesses. A client's call fails after 60 s.
+constexpr Duration kSilentVoterTimeout = 30s;
+constexpr Duration kWarningInterval = 10s;
+constexpr CallOptions kCallOptions{.timeout = 2s};
+
+}  // namespace
+
+std::vector<WitnessAddress> select_witnesses(const ClusterMap& map) {
+  absl::btree_set<ServerId> server_ids;
+  absl::btree_map<DomainId, size_t> server_counts;
+  absl::btree_multimap<size_t, const TargetInfo*> targets_by_index_in_domain;
+  for (const TargetInfo& target : map.targets) {
+    if (is_target_usable(target) && server_ids.insert(target.server_id).second)
+      targets_by_index_in_domain.emplace(server_counts[target.domain_id]++, &target);
+  }
+  std::vector<WitnessAddress> witnesses;
+  for (const auto& [index, target] : targets_by_index_in_domain) {
+    if (witnesses.size() < kWitnessCount) witnesses.push_back({target->id, target->address});
+  }
+  return witnesses;
+}
+
+DiskSequence::DiskSequence(const MetaNodeOptions& options, MetaNodeId node_id, uint32_t thread_index,
+                           ReplicaHost& host, const std::unique_ptr<ClusterConnection>& connection)
+    : path_(get_thread_directory(options, thread_index) + "/disk-sequence"),
+      node_id_(node_id),
+      thread_index_(thread_index),
+      host_(host),
+      connection_(connection),
+      client_(derive_server_key(options.node), options.node.transport) {}
+
+Task<> DiskSequence::maintain_sequence() {
+  if (const Status status = co_await load_record(); !status && status.error().code != ErrorCode::kNotFound)
+    spdlog::warn("metadata thread {} knows no witnesses: {}", thread_index_, status.error().message);
+  // An old disk that raised its sequence would pass for current after the next restart.
+  co_await wait_until_disk_is_current();
+  co_await run_updates();
+}
+
+Task<Status> DiskSequence::load_record() {
+  RIDGE_CO_ASSIGN(const std::string payload, co_await read_checksummed_file(path_));
+  RIDGE_CO_ASSIGN(record_, decode<Record>(payload));
+  co_return {};
+}
+
+Task<> DiskSequence::wait_until_disk_is_current() {
+  TimePoint query_time = get_time() + kSilentVoterTimeout;
+  for (TimePoint warning_time = query_time; !std::ranges::all_of(host_.list_logs(), &LogStatus::is_current);
+       co_await sleep_for(kPollInterval)) {
+    if (record_.witnesses.empty() || get_time() < query_time) continue;
+    const Status status = co_await confirm_logs();
+    if (status) co_return;
+    query_time = get_time() + kUpdateInterval;
+    if (get_time() < warning_time) continue;
+    spdlog::warn("metadata thread {} needs all voters: {}", thread_index_, status.error().message);
+    warning_time = get_time() + kWarningInterval;
+  }
+}
+
+Task<Status> DiskSequence::confirm_logs() {
+  std::vector<Task<Result<Reply>>> calls;
+  calls.reserve(record_.witnesses.size());
+  for (const WitnessAddress& witness : record_.witnesses)
+    calls.push_back(call_witness(witness, make_request()));
+  std::vector<std::string> silent_addresses;
+  absl::btree_map<ShardId, uint64_t> incarnations;
+  const std::vector<Result<Reply>> replies = co_await when_all(std::move(calls));
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (!replies[index]) {
+      silent_addresses.push_back(format_address(record_.witnesses[index].address));
+      continue;
+    }
+    for (const auto& [shard_id, incarnation] : replies[index]->incarnations)
+      incarnations[shard_id] = std::max(incarnations[shard_id], incarnation);
+  }
+  if (witnessed_sequence_ > record_.sequence && !RIDGE_IS_BUG_PLANTED("witnesses-confirm-old-disk")) {
+    RIDGE_RECORD_BRANCH("a witness found an old disk");
+    co_return make_error(ErrorCode::kConflict, "its disk is old: {} has sequence {}, but a witness has {}",
+                         path_, record_.sequence, witnessed_sequence_);
+  }
+  if (2 * silent_addresses.size() >= replies.size() && !RIDGE_IS_BUG_PLANTED("witness-minority-suffices")) {
+    co_return make_error(ErrorCode::kUnreachable, "{} of its {} witnesses do not answer: {}",
+                         silent_addresses.size(), replies.size(), fmt::join(silent_addresses, ", "));
+  }
+  RIDGE_RECORD_BRANCH("witnesses confirmed a disk");
+  spdlog::info("metadata thread {}: {} of {} witnesses confirm that its disk is not old", thread_index_,
+               replies.size() - silent_addresses.size(), replies.size());
+  if (RIDGE_IS_BUG_PLANTED("witnesses-ignore-override")) incarnations.clear();
+  for (const auto& [shard_id, committed_index] : record_.current_logs)
+    host_.confirm_log(shard_id, committed_index, incarnations[shard_id]);
+  co_return {};
+}
+
+Task<> DiskSequence::run_updates() {
+  bool has_failed = false;
+  for (TimePoint update_time = get_time();; co_await sleep_for(kPollInterval)) {
+    Record record{std::max(record_.sequence, witnessed_sequence_) + 1, get_witnesses()};
+    if (record.witnesses.empty() && record_.witnesses.empty()) continue;
+    for (const LogStatus& log : host_.list_logs()) {
+      if (log.is_current) record.current_logs.push_back({log.shard_id, log.committed_index});
+    }
+    const bool is_urgent = record.witnesses != record_.witnesses || witnessed_sequence_ > record_.sequence ||
+                           !std::ranges::equal(record.current_logs, record_.current_logs, {},
+                                               &SavedLog::shard_id, &SavedLog::shard_id);
+    if (get_time() < update_time && (has_failed || !is_urgent)) continue;
+    update_time = get_time() + kUpdateInterval;
+    const Status status = co_await advance_sequence(std::move(record));
+    if (!status && !has_failed) spdlog::warn("cannot write {} now: {}", path_, status.error().message);
+    has_failed = !status;
+  }
+}
+
+const std::vector<WitnessAddress>& DiskSequence::get_witnesses() {
+  if (!connection_) return record_.witnesses;
+  const ClusterMap& map = *connection_->get_map();
+  if (std::exchange(selection_epoch_, map.epoch) == map.epoch) return selected_witnesses_;
+  selected_witnesses_.clear();
+  if (std::ranges::count(map.meta_nodes, false, &MetaNodeInfo::is_removed) >= kMinMetaNodeCount) {
+    selected_witnesses_ = select_witnesses(map);
+    // The storage servers may lose power long before the metadata nodes do.
+    if (selected_witnesses_.empty()) selected_witnesses_ = record_.witnesses;
+  }
+  return selected_witnesses_;
+}
+
+Task<Status> DiskSequence::advance_sequence(Record record) {
+  RIDGE_CO_TRY(co_await write_checksummed_file(path_, encode(record)));
+  // A copy of the disk with the previous record would ask the previous witnesses.
+  std::vector<WitnessAddress> witnesses = std::exchange(record_, std::move(record)).witnesses;
+  for (const WitnessAddress& witness : record_.witnesses) {
+    if (std::ranges::count(witnesses, witness) == 0) witnesses.push_back(witness);
+  }
+  const RecordDiskSequenceRequest request = make_request();
+  for (const WitnessAddress& witness : witnesses) notifications_.spawn(notify_witness(witness, request));
+  co_return {};
+}
+
+RecordDiskSequenceRequest DiskSequence::make_request() const {
+  RecordDiskSequenceRequest request{node_id_, thread_index_, record_.sequence};
+  for (const LogStatus& log : host_.list_logs()) {
+    if (log.committed_incarnation != 0)
+      request.incarnations.push_back({log.shard_id, log.committed_incarnation});
+  }
+  return request;
+}
+
+Task<Result<DiskSequence::Reply>> DiskSequence::call_witness(WitnessAddress witness,
+                                                             RecordDiskSequenceRequest request) {
+  Result<Reply> reply =
+      co_await client_.call(witness.address, get_witness_route(witness.target_id), request, kCallOptions);
+  if (reply) witnessed_sequence_ = std::max(witnessed_sequence_, reply->sequence);
+  co_return reply;
+}
+
+Task<> DiskSequence::notify_witness(WitnessAddress witness, RecordDiskSequenceRequest request) {
+  std::ignore = co_await call_witness(std::move(witness), std::move(request));
+}
+
+}  // namespace ridge

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/connection.h"
+#include "node/options.h"
+#include "protocol/witness_messages.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+
+// A struct for base/codec.h.
+struct WitnessAddress {
+  TargetId target_id{};
+  Address address;
+
+  bool operator==(const WitnessAddress&) const = default;
+};
+
+// Returns up to nine targets that are neither failed nor draining, on different servers and in as many
+// failure domains as possible.
+std::vector<WitnessAddress> select_witnesses(const ClusterMap& map);
+
+// Lets a metadata thread prove after a restart that its disk is not old. It raises a number on that disk
+// every second, and sends it to the witnesses. See "Witnesses" in docs/replication.md.
+class DiskSequence {
+ public:
+  // All references must outlive it. `connection` is null until the thread has reached the root group.
+  DiskSequence(const MetaNodeOptions& options, MetaNodeId node_id, uint32_t thread_index, ReplicaHost& host,
+               const std::unique_ptr<ClusterConnection>& connection);
+
+  // Never returns.
+  Task<> maintain_sequence();
+
+ private:
+  struct SavedLog {
+    ShardId shard_id{};
+    uint64_t committed_index = 0;
+  };
+  // The file "disk-sequence".
+  struct Record {
+    uint64_t sequence = 0;
+    std::vector<WitnessAddress> witnesses;
+    std::vector<SavedLog> current_logs;
+  };
+  using Reply = RecordDiskSequenceRequest::Reply;
+
+  Task<Status> load_record();
+  Task<> wait_until_disk_is_current();
+  // Fails if the disk is old, or if too few witnesses answer.
+  Task<Status> confirm_logs();
+  Task<> run_updates();
+  const std::vector<WitnessAddress>& get_witnesses();
+  Task<Status> advance_sequence(Record record);
+  RecordDiskSequenceRequest make_request() const;
+  Task<Result<Reply>> call_witness(WitnessAddress witness, RecordDiskSequenceRequest request);
+  Task<> notify_witness(WitnessAddress witness, RecordDiskSequenceRequest request);
+
+  const std::string path_;
+  const MetaNodeId node_id_;
+  const uint32_t thread_index_;
+  ReplicaHost& host_;
+  const std::unique_ptr<ClusterConnection>& connection_;
+  Record record_;                    // As on the disk.
+  uint64_t witnessed_sequence_ = 0;  // The highest in a reply.
+  std::vector<WitnessAddress> selected_witnesses_;
+  uint64_t selection_epoch_ = 0;
+  RpcClient client_;
+  TaskGroup notifications_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,38 @@
+#pragma once
+
+// Between a metadata thread and its witnesses: see "Witnesses" in docs/replication.md.
+
+#include <vector>
+
+#include "rpc/message.h"
+
+namespace ridge {
+
+// A target serves it as soon as its disk is open, also while the root group has no leader.
+constexpr Route get_witness_route(TargetId target_id) { return Route{1U << 31 | to_integer(target_id)}; }
+
+// A group that has had a restore or an override. See raft/incarnation.h.
+struct GroupIncarnation {
+  ShardId shard_id{};
+  uint64_t incarnation = 0;
+
+  bool operator==(const GroupIncarnation&) const = default;
+};
+
+// Raises the witness's values to these, and returns the result. The witness stores them in the background.
+// Safe to retry.
+struct RecordDiskSequenceRequest {
+  static constexpr MethodId kMethod = 320;
+  static constexpr Role kMinimumRole = Role::kServer;
+  struct Reply {
+    uint64_t sequence = 0;
+    std::vector<GroupIncarnation> incarnations;  // From all metadata threads.
+  };
+
+  MetaNodeId node_id{};
+  uint32_t thread_index = 0;
+  uint64_t sequence = 0;                       // It is durable on that thread's disk.
+  std::vector<GroupIncarnation> incarnations;  // Of committed entries.
+};
+
+}  // namespace ridge

@@ -1,0 +1,58 @@
+#include "storage/witness.h"
+
+#include <algorithm>
+
+#include "runtime/runtime.h"
+
+namespace ridge::storage {
+namespace {
+
+constexpr std::string_view kFileName = "witness";
+// All metadata threads share one write.
+constexpr Duration kMinWriteInterval = 1s;
+
+// Returns the element of the sorted `elements` that has the key of `element`, which it inserts if need be.
+template <typename Element, typename GetKey>
+Element& find_or_insert(std::vector<Element>& elements, const Element& element, GetKey get_key) {
+  const auto key = std::invoke(get_key, element);
+  const auto iterator = std::ranges::lower_bound(elements, key, {}, get_key);
+  if (iterator != elements.end() && std::invoke(get_key, *iterator) == key) return *iterator;
+  return *elements.insert(iterator, element);
+}
+
+}  // namespace
+
+Witness::Witness(const TargetDirectory& directory)
+    : directory_(directory), file_(directory, kFileName, [this] { return encode(contents_); }) {}
+
+Task<> Witness::load_file() { contents_ = co_await ListFile::read_contents<Contents>(directory_, kFileName); }
+
+void Witness::start_service(RpcServer& server, TargetId target_id) {
+  service_.emplace(server, get_witness_route(target_id));
+  service_->add_handler(this, &Witness::record_sequence);
+}
+
+Task<Result<RecordDiskSequenceRequest::Reply>> Witness::record_sequence(const Identity& /*caller*/,
+                                                                        RecordDiskSequenceRequest request) {
+  ThreadSequence& thread = find_or_insert(
+      contents_.threads, {request.node_id, request.thread_index},
+      [](const ThreadSequence& entry) { return std::pair(entry.node_id, entry.thread_index); });
+  raise_value(thread.sequence, request.sequence);
+  for (const auto& [shard_id, incarnation] : request.incarnations) {
+    GroupIncarnation& group = find_or_insert(contents_.incarnations, {shard_id}, &GroupIncarnation::shard_id);
+    raise_value(group.incarnation, incarnation);
+  }
+  if (has_changes_ && write_task_.size() == 0) write_task_.spawn(write_changes());
+  co_return RecordDiskSequenceRequest::Reply{thread.sequence, contents_.incarnations};
+}
+
+void Witness::raise_value(uint64_t& stored_value, uint64_t value) {
+  has_changes_ |= value > stored_value;
+  stored_value = std::max(stored_value, value);
+}
+
+Task<> Witness::write_changes() {
+  for (; std::exchange(has_changes_, false); co_await sleep_for(kMinWriteInterval)) file_.request_write();
+}
+
+}  // namespace ridge::storage
