@@ -17,16 +17,17 @@
  * which tells the mount that the shard does not know its open files. */
 byte value, saved_value, recall_sequence, reopen_sequence, file_barrier, shard_barrier;
 byte term = 1;
-bool is_open = true;
+bool has_page_lease = true; /* The shard knows that the file is open, and has not recalled it since. */
 bool is_holder_valid, has_failover_barrier, has_session_expired;
 
 /* The mount. `validity_*` describe the renewal that last extended its validity. */
 byte holder, received_sequence, known_value, page_value, fill_value;
 bool is_valid, has_page, is_filling, must_drop, must_reopen;
+bool is_page_leased = true;
 byte validity_holder, validity_sequence;
 
 /* The replies in flight. */
-bool is_renewal_pending, is_renewal_timely, is_reopen_pending;
+bool is_renewal_pending, is_renewal_timely, is_reopen_pending, is_page_lease_pending;
 byte renewal_holder, renewal_sequence, reopened_value;
 
 /* A renewal from before the recall `sequence` may still let the mount keep a page. */
@@ -50,7 +51,10 @@ active proctype kernel() {
 #ifndef BUG_FILL_WITHOUT_LEASE
        && is_valid
 #endif
-      ) -> is_filling = true; fill_value = value
+      ) -> is_filling = true; fill_value = value;
+#ifndef BUG_FILL_WITHOUT_PAGE_LEASE
+      is_page_lease_pending = !is_page_leased; has_page_lease = has_page_lease || !is_page_leased
+#endif
     }
   :: d_step { is_filling && is_valid -> is_filling = false; has_page = true; page_value = fill_value; fill_value = 0 }
   /* A drop waits for a fill and removes its page, or makes it read again. */
@@ -80,6 +84,7 @@ active proctype mount() {
       ) -> is_valid = true; validity_holder = holder; validity_sequence = renewal_sequence; clear_renewal()
     }
   :: is_renewal_timely = false
+  :: d_step { is_page_lease_pending -> is_page_lease_pending = false; is_page_leased = true }
   :: d_step {
       is_valid -> is_valid = false; validity_holder = 0; validity_sequence = 0; is_filling = false; fill_value = 0;
 #ifndef BUG_KEEP_PAGES_AFTER_EXPIRY
@@ -90,10 +95,14 @@ active proctype mount() {
       holder == term && received_sequence < recall_sequence -> received_sequence++;
       if
       :: received_sequence == reopen_sequence -> begin_reopen()
-      :: else -> must_drop = true
+      :: else ->
+#ifndef BUG_PAGE_LEASE_OVERTAKES_RECALL
+        is_page_lease_pending = false;
+#endif
+        must_drop = true; is_page_leased = false
       fi
     }
-  :: d_step { must_reopen && !is_reopen_pending -> is_reopen_pending = true; is_open = true; reopened_value = value }
+  :: d_step { must_reopen && !is_reopen_pending -> is_reopen_pending = true; has_page_lease = true; reopened_value = value }
   :: d_step {
       is_reopen_pending -> must_drop = must_drop || reopened_value != known_value; known_value = reopened_value;
       is_reopen_pending = false; must_reopen = false; reopened_value = 0
@@ -117,7 +126,8 @@ active proctype shard() {
   :: d_step {
       value < MAX_VALUE -> value++;
       if
-      :: is_open -> recall_sequence++; file_barrier = (is_holder_valid -> recall_sequence : file_barrier)
+      :: has_page_lease ->
+        has_page_lease = false; recall_sequence++; file_barrier = (is_holder_valid -> recall_sequence : file_barrier)
       :: else
       fi
     }
@@ -128,7 +138,7 @@ active proctype shard() {
   :: d_step { !must_drop && !MAY_RELY_ON_RENEWAL(255) -> is_holder_valid = false }
   :: d_step { !must_drop && !MAY_RELY_ON_EARLIER_TERM -> has_failover_barrier = false }
   :: d_step {
-      !has_session_expired -> has_session_expired = true; is_open = false;
+      !has_session_expired -> has_session_expired = true; has_page_lease = false;
 #ifndef BUG_NO_RECALL_AT_SESSION_EXPIRY
       recall_sequence++; reopen_sequence = recall_sequence;
       shard_barrier = (is_holder_valid -> recall_sequence : 0)
@@ -139,7 +149,7 @@ active proctype shard() {
 #ifndef BUG_NO_FAILOVER_WAIT
       has_failover_barrier = has_failover_barrier || is_holder_valid;
 #endif
-      is_open = false; is_holder_valid = false;
+      has_page_lease = false; is_holder_valid = false;
       recall_sequence = 0; reopen_sequence = 0; file_barrier = 0; shard_barrier = 0
     }
   od

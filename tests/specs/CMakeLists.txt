@@ -27,11 +27,14 @@ foreach(bug ACCEPT_RECALLED_GRANT KEEP_CACHE_OF_OLD_HOLDER NO_FAILOVER_WAIT RENE
 endforeach()
 
 add_model_test(one_mount contents holds)
-foreach(bug ACKNOWLEDGE_BEFORE_DROP FILL_WITHOUT_LEASE KEEP_PAGES_AFTER_EXPIRY NO_FAILOVER_WAIT
-            NO_RECALL_AT_SESSION_EXPIRY RENEW_BEFORE_RECALLS RENEW_BEFORE_REOPEN)
+foreach(bug ACKNOWLEDGE_BEFORE_DROP FILL_WITHOUT_LEASE FILL_WITHOUT_PAGE_LEASE KEEP_PAGES_AFTER_EXPIRY
+            NO_FAILOVER_WAIT NO_RECALL_AT_SESSION_EXPIRY RENEW_BEFORE_RECALLS RENEW_BEFORE_REOPEN)
   string(TOLOWER ${bug} name)
   add_model_test(bug_${name} contents fails BUG_${bug})
 endforeach()
+add_model_test(three_writes contents holds MAX_VALUE=3 MAX_TERM=2)
+add_model_test(bug_page_lease_overtakes_recall contents fails BUG_PAGE_LEASE_OVERTAKES_RECALL MAX_VALUE=3
+               MAX_TERM=2)
 
 add_model_test(one_holder exclusive holds)
 foreach(bug ACCEPT_RECALLED_GRANT DEFER_EXCLUSIVE_CREATE LATE_CREATE_REPLACES NO_RECALL RELEASE_BEFORE_CREATE)
