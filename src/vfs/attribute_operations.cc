@@ -2,6 +2,7 @@
 #include <sys/xattr.h>
 
 #include "admin/usage.h"
+#include "base/simulation_hooks.h"
 #include "client/namespace/directory_times.h"
 #include "vfs/operations.h"
 #include "vfs/queries.h"
@@ -87,7 +88,8 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   if (inode_id == kRootInode) co_await context.refresher.prepare_root_reply(attributes);
   // lseek(2) returns the kernel's size. The kernel discards this reply if it applies another one first, and
   // that one may be older.
-  if (is_inode_locked && !is_refresh && context.refresher.find_reported_size(inode_id) != attributes.size)
+  if (is_inode_locked && !is_refresh && context.refresher.find_reported_size(inode_id) != attributes.size &&
+      !RIDGE_IS_BUG_PLANTED("seek-returns-old-size"))
     co_await context.refresher.refresh_inode(inode_id);
   // A mapping or a splice must reach the size that stat(2) has returned.
   if (!is_inode_locked && !is_refresh && context.page_cache.is_open(inode_id))
@@ -269,7 +271,8 @@ Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope,
   } else {
     is_delivered = reply_with_attributes(request, attributes);
   }
-  if (is_delivered)
+  if (is_delivered && !RIDGE_IS_BUG_PLANTED(kind == ForcedReplyKind::kLink ? "link-lowers-kernel-size"
+                                                                           : "setattr-lowers-kernel-size"))
     tracker.record_forced_reply(inode_id, attributes.size, request.get_thread_id(), attributes.access_time);
   if (needs_refresh) context.background_tasks.spawn(context.page_cache.refresh_size(inode_id));
 }

@@ -1,5 +1,7 @@
 #include "vfs/directory_nodes.h"
 
+#include "base/simulation_hooks.h"
+
 namespace ridge {
 namespace {
 
@@ -15,7 +17,10 @@ InodeId DirectoryNodes::get_inode_id(NodeId node_id) const {
 }
 
 NodeId DirectoryNodes::add_reference(const NodeLink& link, InodeId inode_id) {
-  const auto entry = ids_by_inode_and_parent_.find({inode_id, link.parent_id});
+  auto entry = ids_by_inode_and_parent_.find({inode_id, link.parent_id});
+  if (RIDGE_IS_BUG_PLANTED("moved-directory-keeps-node"))
+    entry = std::ranges::find(ids_by_inode_and_parent_, inode_id,
+                              [](const auto& other) { return other.first.first; });
   const NodeId node_id = entry == ids_by_inode_and_parent_.end() || should_replace_node(entry->second)
                              ? ++last_node_id_
                              : entry->second;

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/simulation_hooks.h"
 #include "client/shared_result.h"
 #include "runtime/secret_id.h"
 
@@ -82,7 +83,8 @@ Task<> InodeRefresher::ensure_kernel_size(InodeId inode_id, uint64_t size, pid_t
     if (*writer_id != thread_id) mark_size_as_uncertain(inode_id);
     extending_thread_ids_.erase(inode_id);
   }
-  if (find_reported_size(inode_id) == size) co_return;
+  if (find_reported_size(inode_id) == size || RIDGE_IS_BUG_PLANTED("mapping-ends-before-fstat-size"))
+    co_return;
   // The caller may hold a directory lock that the refresh needs, as link(2) does for its permission check.
   co_await with_timeout(kStatRefreshTimeout, refresh_with_permit(inode_id));
 }

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "base/simulation_hooks.h"
+
 namespace ridge {
 namespace {
 
@@ -149,7 +151,8 @@ Status PageCache::add_pages_to_watchdog(InodeId inode_id, uint64_t end_offset) {
         std::min(watchdog_.get_deadline(), compute_watchdog_deadline(inode_id, get_time())));
     watchdog_file_added_.notify_all();
   }
-  watchdog_.record_pages(watchdog_indexes_.at(inode_id), end_offset);
+  if (!RIDGE_IS_BUG_PLANTED("paused-mount-keeps-pages"))
+    watchdog_.record_pages(watchdog_indexes_.at(inode_id), end_offset);
   return {};
 }
 

@@ -1,5 +1,7 @@
 #include "vfs/rename_races.h"
 
+#include "base/simulation_hooks.h"
+
 namespace ridge {
 
 Task<Status> RenameRaceDetector::check_lookup(pid_t thread_id, const Link& link,
@@ -9,7 +11,9 @@ Task<Status> RenameRaceDetector::check_lookup(pid_t thread_id, const Link& link,
   // The kernel repeats a lookup that has invalidated a cached name.
   if (lookups.last.link != link) lookups.previous = std::move(lookups.last);
   lookups.last = {link, reply ? std::optional(reply->attributes.inode_id) : std::nullopt};
-  if (!reply || lookups.previous.inode_id != lookups.last.inode_id) co_return {};
+  if (!reply || lookups.previous.inode_id != lookups.last.inode_id ||
+      RIDGE_IS_BUG_PLANTED("rename-race-not-detected"))
+    co_return {};
 
   const Attributes& attributes = reply->attributes;
   if (attributes.type != FileType::kDirectory && attributes.link_count > 1) {

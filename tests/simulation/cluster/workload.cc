@@ -37,9 +37,16 @@ WorkloadRunner::~WorkloadRunner() {
   for (const std::string& name : client_names_) cluster_.get_host(name).kill();
 }
 
+void WorkloadRunner::add_client(const std::string& host_name, TaskFactory factory) {
+  added_factories_[host_name] = std::move(factory);
+  start_client(client_names_.emplace_back(host_name));
+}
+
 void WorkloadRunner::start_client(const std::string& host_name) {
   SimulatedHost& host = cluster_.get_host(host_name);
-  if (!host.has_running_process()) host.start_process([this] { return run_client(); });
+  if (host.has_running_process()) return;
+  const auto added = added_factories_.find(host_name);
+  host.start_process(added != added_factories_.end() ? added->second : [this] { return run_client(); });
 }
 
 Task<> WorkloadRunner::wait_for_clients() {

@@ -62,6 +62,8 @@ class WorkloadRunner {
   ~WorkloadRunner();
 
   const std::vector<std::string>& get_client_names() const { return client_names_; }
+  // Adds a client that runs the task of `factory` instead. The name must start with "client".
+  void add_client(const std::string& host_name, TaskFactory factory);
   // Does nothing if the client is running.
   void start_client(const std::string& host_name);
   // Lets the running operations finish, and starts no more.
@@ -77,6 +79,7 @@ class WorkloadRunner {
   const Scenario& scenario_;
   std::vector<Workload*> workloads_;  // One that is listed twice runs twice as often.
   std::vector<std::string> client_names_;
+  std::map<std::string, TaskFactory> added_factories_;
   bool is_stopping_ = false;
 };
 

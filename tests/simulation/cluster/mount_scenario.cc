@@ -1,0 +1,190 @@
+#include <spdlog/spdlog.h>
+
+#include "simulation/cluster/faults.h"
+#include "simulation/cluster/hooks.h"
+#include "simulation/cluster/mount_workload.h"
+#include "simulation/kernel/mount_interfaces.h"
+
+namespace ridge {
+namespace {
+
+constexpr uint32_t kMountCount = 2;
+// Longer than a content lease.
+constexpr Duration kMaxStopTime = 6s;
+// The rest of a content lease, and the drop of the pages.
+constexpr Duration kCacheRecoveryTime = 4s;
+constexpr int64_t kFrozenClockDrift = -999'990;
+
+struct Mount {
+  MountState state;
+  SimulatedHost& host;
+  SimulatedHost& kernel_host;
+  bool uses_leases = false;
+};
+
+Task<> run_thread(kernel::Kernel& kernel, MountWorkload& workload, const MountState& mount) {
+  kernel::Thread thread(kernel);
+  while (!mount.is_stopping) {
+    thread.set_user_id(0);
+    co_await workload.run_calls(thread, mount);
+  }
+}
+
+// The programs end with the mount's process.
+Task<> serve_mount(Client& client, const Mount& mount, bool defers_creates,
+                   const std::vector<MountWorkload*>& workloads) {
+  kernel::Kernel kernel(mount.kernel_host, draw_value<Duration>({100us, 5ms, 30ms, 100ms}));
+  kernel::SimulatedKernelCache kernel_cache(kernel);
+  kernel::SimulatedInspector inspector(kernel, /*may_inspect_calls=*/draw_boolean(0.75));
+  kernel::SimulatedWatchdog watchdog(kernel, mount.host.get_clock());
+  MountContext context{.client = client,
+                       .channel = kernel.connection,
+                       .kernel_cache = kernel_cache,
+                       .inspector = inspector,
+                       .page_watchdog = watchdog};
+  context.defers_creates = defers_creates;
+  if (draw_boolean(0.15)) context.directory_nodes.enable_aliases();
+  // As after concurrent creates in one directory.
+  kernel.is_create_refused = draw_boolean(0.3);
+  if (kernel.is_create_refused) context.pending_creates.enable();
+  Dispatcher dispatcher(context);
+  TaskGroup tasks;
+  tasks.spawn(kernel.connection.serve_requests(dispatcher));
+  std::vector<std::shared_ptr<Event>> thread_ends;
+  for (MountWorkload* workload : workloads) {
+    for (uint32_t count = draw_integer(1, 3); count > 0; --count)
+      thread_ends.push_back(kernel.start_task(run_thread(kernel, *workload, mount.state)));
+  }
+  for (const std::shared_ptr<Event>& ended : thread_ends) co_await ended->wait();
+  EXPECT_OK(co_await dispatcher.stop_requests([] { return true; }));
+}
+
+Task<> run_mount(SimulatedCluster& cluster, const Mount& mount,
+                 const std::vector<MountWorkload*>& workloads) {
+  const ClientOptions options{.connection = cluster.get_connection_options({.role = Role::kMount}),
+                              .cache_bytes = draw_value<uint64_t>({0, 64 * kMiB}),
+                              .uses_leases = mount.uses_leases,
+                              .defers_creates = mount.uses_leases && draw_boolean(0.3)};
+  for (; !mount.state.is_stopping; co_await sleep_for(100ms)) {
+    const auto client = co_await Client::connect(options);
+    if (!client) continue;
+    co_await serve_mount(**client, mount, options.defers_creates, workloads);
+    std::ignore = co_await (*client)->close();
+  }
+}
+
+Task<> pause_mount(Mount& mount, Duration duration) {
+  increment_counter("fault: paused mount");
+  mount.host.pause();
+  co_await sleep_for(duration);
+  mount.host.resume();
+}
+
+Task<> isolate_mount(Mount& mount, Duration duration) {
+  increment_counter("fault: isolated mount");
+  SimulatedNetwork& network = get_simulator().get_network();
+  network.block("*", mount.state.name);
+  co_await sleep_for(duration);
+  network.unblock("*", mount.state.name);
+}
+
+// The virtual machine stops with both of its clocks.
+Task<> freeze_mount(Mount& mount, Duration duration) {
+  increment_counter("fault: frozen mount");
+  mount.state.cache_recovery_time =
+      get_simulator().get_scheduler().get_time() + duration + kCacheRecoveryTime;
+  mount.host.pause();
+  mount.kernel_host.pause();
+  mount.host.get_clock().set_drift(kFrozenClockDrift);
+  co_await sleep_for(duration);
+  mount.host.get_clock().set_drift(0);
+  mount.host.get_clock().jump_wall_time(-duration);
+  mount.host.resume();
+  mount.kernel_host.resume();
+}
+
+// The injector's faults hit mounts too, but seldom for the time of a content lease.
+Task<> stop_mount_repeatedly(Mount& mount, Duration max_interval) {
+  while (true) {
+    co_await sleep_for(get_random_duration(0s, max_interval));
+    if (mount.state.is_stopping) co_return;
+    get_hooks().has_injected_fault = true;
+    const Duration duration = get_random_duration(0s, kMaxStopTime);
+    spdlog::info("fault: stopping {} for {:.3f} s", mount.state.name, to_seconds(duration));
+    // With leases, a frozen mount has old answers by design.
+    co_await draw_value({pause_mount, isolate_mount, mount.uses_leases ? pause_mount : freeze_mount})(
+        mount, duration);
+  }
+}
+
+Task<> stop_mounts_after(std::deque<Mount>& mounts, Duration duration) {
+  co_await sleep_for(duration);
+  for (Mount& mount : mounts) mount.state.is_stopping = true;
+}
+
+Scenario draw_mount_scenario() {
+  Scenario scenario = draw_scenario();
+  // The mount's timeouts are constants that suit the default leases.
+  ShardOptions& shard = scenario.cluster.meta.shard;
+  shard.lease_validity_period = ShardOptions().lease_validity_period;
+  shard.max_clock_rate_percent = ShardOptions().max_clock_rate_percent;
+  shard.session_timeout = 8s;
+  shard.orphan_retention = 5min;
+  scenario.cluster.target.capacity_bytes = kGiB;
+  scenario.max_damaged_domain_count = 0;
+  scenario.cancellation_probability = 0;
+  scenario.client_count = scenario.tasks_per_client = 2;
+  scenario.concurrent_fault_count = draw_value({0, 0, 1, 2});
+  scenario.duration = draw_value<Duration>({1s, 3s, 12s});
+  scenario.max_fault_interval = scenario.duration / 2;
+  scenario.max_think_time = scenario.duration / 40;
+  return scenario;
+}
+
+}  // namespace
+
+bool is_outage(const Error& error) {
+  return get_error_number(error.code) == EIO || error.code == ErrorCode::kNoSpace;
+}
+
+Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name) {
+  get_hooks().has_injected_fault = false;
+  get_hooks().fastest_meta_clock = {};
+  const Scenario scenario = draw_mount_scenario();
+  spdlog::info("scenario: {}", format_scenario(scenario));
+  SimulatedCluster cluster(simulator, scenario.cluster);
+  CO_ASSERT_OK(co_await cluster.start());
+  CO_ASSERT_ASSIGN(const auto client,
+                   co_await Client::connect({.connection = cluster.get_connection_options()}));
+  const std::array all_workloads = {make_mount_path_workload(scenario), make_mount_rename_workload(scenario),
+                                    make_mount_contents_workload(scenario)};
+  const std::array<std::vector<size_t>, 5> index_sets = {{{0}, {0, 1}, {2}, {2}, {0, 1, 2}}};
+  std::vector<MountWorkload*> workloads;
+  for (const size_t index : draw_element(index_sets)) {
+    workloads.push_back(all_workloads.at(index).get());
+    CO_ASSERT_OK(co_await workloads.back()->create_files(*client));
+  }
+  simulator.get_network().set_latency(scenario.network_latency);
+
+  std::deque<Mount> mounts;
+  WorkloadRunner clients(cluster, scenario, {workloads.begin(), workloads.end()});
+  TaskGroup tasks;
+  for (uint32_t index = 0; index < kMountCount; ++index) {
+    const std::string name = fmt::format("client-mount-{}", index);
+    Mount& mount =
+        mounts.emplace_back(MountState{name}, cluster.get_host(name),
+                            simulator.get_host(fmt::format("kernel-{}", index)), draw_boolean(0.3));
+    clients.add_client(name, [&cluster, &mount, &workloads] { return run_mount(cluster, mount, workloads); });
+    if (draw_boolean(scenario.duration > kMaxStopTime ? 0.6 : 0.15))
+      tasks.spawn(stop_mount_repeatedly(mount, scenario.duration / 2));
+  }
+  tasks.spawn(stop_mounts_after(mounts, scenario.duration));
+  FaultInjector faults(cluster, scenario, clients, required_fault_name);
+  co_await faults.inject_faults();
+  co_await tasks.join();
+  CO_ASSERT_OK(co_await faults.recover_cluster()) << "no convergence";
+  co_await clients.wait_for_clients();
+  increment_counter("virtual milliseconds", simulator.get_scheduler().get_time() / 1ms);
+}
+
+}  // namespace ridge

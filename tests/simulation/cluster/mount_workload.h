@@ -1,0 +1,38 @@
+#pragma once
+
+#include "simulation/cluster/workload.h"
+#include "simulation/kernel/thread.h"
+
+namespace ridge {
+
+// One mount, as the checkers see it.
+struct MountState {
+  std::string name;
+  bool is_stopping = false;
+  // In the scheduler's time. After a freeze, the kernel's cache can be old until then.
+  Duration cache_recovery_time{};
+};
+
+// A Workload whose operations are those of the library's clients, and that also runs on each mount.
+class MountWorkload : public Workload {
+ public:
+  // Runs in the kernel's process, beside the threads of the same and other workloads. It closes its files.
+  virtual Task<> run_calls(kernel::Thread& thread, const MountState& mount) = 0;
+  // The checks are those of the calls.
+  Task<> check_files(Client& /*client*/, const std::set<InodeId>& /*lost_inode_ids*/) final { co_return; }
+};
+
+// Walks paths while other mounts and clients rename, replace, remove and chmod their directories.
+std::unique_ptr<MountWorkload> make_mount_path_workload(const Scenario& scenario);
+// Lets mounts and clients race for the rename of one name.
+std::unique_ptr<MountWorkload> make_mount_rename_workload(const Scenario& scenario);
+// Reads the sizes, bytes and mapped pages of open files that other mounts and clients change.
+std::unique_ptr<MountWorkload> make_mount_contents_workload(const Scenario& scenario);
+
+// True for an error after which a change may or may not take effect.
+bool is_outage(const Error& error);
+
+// Starts its own cluster, and runs those workloads under faults. The name is that of FaultInjector.
+Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name);
+
+}  // namespace ridge

@@ -1,0 +1,46 @@
+#include "simulation/kernel/connection.h"
+
+#include <spdlog/spdlog.h>
+
+namespace ridge::kernel {
+
+Task<Reply> Connection::send_request(KernelRequest header, StartFunction start) {
+  const auto request = std::make_shared<PendingRequest>();
+  header.handle = request.get();
+  pending_requests_[header.handle] = request;
+  queue_.emplace_back(
+      [header, start = std::move(start)](Dispatcher& dispatcher) { start(dispatcher, header); });
+  request_queued_.notify_all();
+  co_await request->finished.wait();
+  spdlog::debug("reply to thread {} for node {}: errno {}, node {}, size {}, mode {:o}, {} bytes",
+                header.thread_id, header.node_id, request->reply.error_number, request->reply.node_id,
+                request->reply.attributes.size, request->reply.attributes.mode, request->reply.bytes.size());
+  co_return std::move(request->reply);
+}
+
+void Connection::send_forget(NodeId node_id, uint64_t lookup_count) {
+  queue_.emplace_back([=](Dispatcher& dispatcher) { dispatcher.forget_node(node_id, lookup_count); });
+  request_queued_.notify_all();
+}
+
+Task<> Connection::serve_requests(Dispatcher& dispatcher) {
+  for (;; co_await request_queued_.wait()) {
+    co_await sleep_for(get_random_duration(0us, 100us));
+    for (; !queue_.empty(); queue_.pop_front()) queue_.front()(dispatcher);
+  }
+}
+
+void Connection::reject_reply() {
+  RIDGE_ASSERT(false, "the kernel model sends no request that has this reply");
+  std::abort();
+}
+
+bool Connection::finish_request(RequestHandle request, Reply reply) {
+  const auto entry = pending_requests_.extract(request);
+  RIDGE_ASSERT(!entry.empty(), "a request has got two replies");
+  entry.mapped()->reply = std::move(reply);
+  entry.mapped()->finished.set();
+  return true;
+}
+
+}  // namespace ridge::kernel

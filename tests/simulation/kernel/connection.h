@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "vfs/dispatcher.h"
+
+namespace ridge::kernel {
+
+// Each reply sets only the members that it has.
+struct Reply {
+  int error_number = 0;
+  Attributes attributes;
+  NodeId node_id = 0;
+  bool is_permanent = false;
+  FileInfo file;
+  std::string bytes;
+};
+
+// /dev/fuse: a queue from the kernel's process to the mount's. No request is interrupted.
+class Connection final : public KernelChannel {
+ public:
+  using StartFunction = std::function<void(Dispatcher&, const KernelRequest&)>;
+
+  // These two are for the kernel.
+  Task<Reply> send_request(KernelRequest header, StartFunction start);
+  void send_forget(NodeId node_id, uint64_t lookup_count);
+  // For the mount. It never returns.
+  Task<> serve_requests(Dispatcher& dispatcher);
+
+  void set_interrupt_handler(RequestHandle /*request*/, InterruptHandler* /*handler*/) override {}
+  bool send_status(RequestHandle request, int error_number) override {
+    return finish_request(request, {error_number});
+  }
+  bool send_attributes(RequestHandle request, const Attributes& attributes) override {
+    return finish_request(request, {.attributes = attributes});
+  }
+  bool send_entry(RequestHandle request, const EntryReply& entry) override {
+    return finish_request(request, {0, entry.attributes, entry.node_id, entry.is_permanent});
+  }
+  bool send_opened_file(RequestHandle request, const FileInfo& info) override {
+    return finish_request(request, {.file = info});
+  }
+  bool send_created_file(RequestHandle request, const Attributes& attributes, const FileInfo& info) override {
+    return finish_request(
+        request, {.attributes = attributes, .node_id = to_integer(attributes.inode_id), .file = info});
+  }
+  bool send_written_size(RequestHandle request, size_t /*size*/) override {
+    return finish_request(request, {});
+  }
+  void send_data(RequestHandle request, const ByteChain& data) override {
+    finish_request(request, {.bytes = data.to_string()});
+  }
+  Task<> send_data_from_helper(RequestHandle request, ByteChain data) override {
+    co_return send_data(request, data);
+  }
+  void send_status_from_helper(RequestHandle request, int error_number) override {
+    send_status(request, error_number);
+  }
+
+  bool send_symlink_target(RequestHandle /*request*/, const std::string& /*target*/) override {
+    reject_reply();
+  }
+  bool send_offset(RequestHandle /*request*/, uint64_t /*offset*/) override { reject_reply(); }
+  bool send_lock(RequestHandle /*request*/, const FileLock& /*lock*/) override { reject_reply(); }
+  bool send_space(RequestHandle /*request*/, const SpaceReport& /*report*/) override { reject_reply(); }
+  bool send_xattr_size(RequestHandle /*request*/, size_t /*size*/) override { reject_reply(); }
+  bool send_bytes(RequestHandle /*request*/, std::string_view /*bytes*/) override { reject_reply(); }
+  size_t encode_directory_entry(std::span<char> /*output*/, const std::string& /*name*/, InodeId /*inode_id*/,
+                                FileType /*type*/, off_t /*next_offset*/) override {
+    reject_reply();
+  }
+
+ private:
+  struct PendingRequest {
+    Reply reply;
+    Event finished;
+  };
+
+  [[noreturn]] static void reject_reply();
+  bool finish_request(RequestHandle request, Reply reply);
+
+  std::deque<std::function<void(Dispatcher&)>> queue_;
+  Condition request_queued_;
+  std::map<RequestHandle, std::shared_ptr<PendingRequest>> pending_requests_;
+};
+
+}  // namespace ridge::kernel

@@ -1,0 +1,117 @@
+#include <absl/strings/str_split.h>
+
+#include "simulation/cluster/random.h"
+#include "simulation/kernel/thread.h"
+
+namespace ridge::kernel {
+
+Task<Result<Reply>> Thread::wait_for_reply(NodeId node_id, Connection::StartFunction start) {
+  if (draw_boolean(0.002)) kernel_.cache.evict_entries(*kernel_.cache.get_root(), 0.5);
+  Reply reply =
+      co_await kernel_.connection.send_request({nullptr, node_id, id_, user_id_, user_id_}, std::move(start));
+  is_preempted_ = true;
+  co_await sleep_for(kernel_.draw_wake_up_delay());
+  is_preempted_ = false;
+  if (reply.error_number == ENOSYS) co_return Error{ErrorCode::kUnsupported, "the mount's reply is ENOSYS"};
+  if (reply.error_number != 0) co_return make_system_error(reply.error_number, "the mount's reply");
+  co_return reply;
+}
+
+// fuse_do_getattr(). The caller gets the reply's attributes even if the kernel discards them.
+Task<Result<Attributes>> Thread::fetch_attributes(Inode& inode, bool has_handle) {
+  const uint64_t version = kernel_.cache.get_version();
+  RIDGE_CO_ASSIGN(const Reply reply, co_await send_request(inode, &Dispatcher::start_getattr, has_handle));
+  co_await kernel_.cache.apply_attributes(inode, reply.attributes, version);
+  co_return reply.attributes;
+}
+
+// fuse_permission(). It uses the cached attributes, which can be those of another reply.
+Task<Status> Thread::check_permission(Inode& inode, uint32_t mask) {
+  if (!inode.is_permanent) RIDGE_CO_TRY(co_await fetch_attributes(inode));
+  const Attributes& attributes = inode.attributes;
+  const int shift = attributes.user_id == user_id_ ? 6 : attributes.group_id == user_id_ ? 3 : 0;
+  if (user_id_ == 0 || (attributes.mode >> shift & mask) == mask) co_return {};
+  co_return make_system_error(EACCES, "the kernel's check");
+}
+
+// fuse_dentry_revalidate(). Any error only invalidates the entry.
+Task<std::shared_ptr<Entry>> Thread::revalidate_entry(const Name& name) {
+  std::shared_ptr<Entry> entry = kernel_.cache.find_entry(*name.parent, name.name);
+  if (!entry || entry->inode->is_permanent) co_return entry;
+  const uint64_t version = kernel_.cache.get_version();
+  const Result<Reply> reply =
+      co_await send_request(*name.parent->inode, &Dispatcher::start_lookup, name.name.c_str());
+  if (reply && reply->node_id == entry->inode->node_id) {
+    co_await kernel_.cache.add_inode(*reply, version);
+    co_return entry;
+  }
+  if (reply) kernel_.connection.send_forget(reply->node_id, 1);
+  kernel_.cache.invalidate_entry(*entry);
+  entry.reset();
+  kernel_.cache.evict_inodes();
+  co_return nullptr;
+}
+
+Task<Result<std::shared_ptr<Entry>>> Thread::add_entry(const Name& name, const Reply& reply,
+                                                       uint64_t request_version) {
+  const std::shared_ptr<Inode> inode = co_await kernel_.cache.add_inode(reply, request_version);
+  co_return kernel_.cache.add_entry(name.parent, name.name, inode);
+}
+
+// fuse_lookup().
+Task<Result<std::shared_ptr<Entry>>> Thread::send_lookup(const Name& name) {
+  Cache& cache = kernel_.cache;
+  const auto lookup = cache.running_lookups.emplace(name.parent->inode->node_id, name.name).first;
+  const absl::Cleanup finish_lookup = [&] {
+    cache.running_lookups.erase(lookup);
+    cache.lookup_finished.notify_all();
+  };
+  const uint64_t version = cache.get_version();
+  const Result<Reply> reply =
+      co_await send_request(*name.parent->inode, &Dispatcher::start_lookup, name.name.c_str());
+  if (reply.has_error_code(ErrorCode::kNotFound)) co_return std::shared_ptr<Entry>();
+  RIDGE_CO_TRY(reply);
+  co_return co_await add_entry(name, *reply, version);
+}
+
+// __lookup_slow().
+Task<Result<std::shared_ptr<Entry>>> Thread::look_up_locked(const Name& name) {
+  Cache& cache = kernel_.cache;
+  while (true) {
+    while (cache.running_lookups.contains({name.parent->inode->node_id, name.name}))
+      co_await cache.lookup_finished.wait();
+    if (!cache.find_entry(*name.parent, name.name)) co_return co_await send_lookup(name);
+    if (std::shared_ptr<Entry> entry = co_await revalidate_entry(name)) co_return entry;
+  }
+}
+
+// walk_component().
+Task<Result<std::shared_ptr<Entry>>> Thread::look_up_name(const Name& name) {
+  if (name.name.empty() || name.name == ".") co_return name.parent;
+  std::shared_ptr<Entry> entry = co_await revalidate_entry(name);
+  if (entry) co_return entry;
+  const Semaphore::Permit lock = co_await name.parent->inode->lock_shared();
+  RIDGE_CO_ASSIGN(entry, co_await look_up_locked(name));
+  if (!entry) co_return make_system_error(ENOENT, name.name);
+  co_return entry;
+}
+
+// link_path_walk().
+Task<Result<Thread::Name>> Thread::walk_to_parent(const std::string& path) {
+  Name name{kernel_.cache.get_root()};
+  for (const std::vector<std::string> components = absl::StrSplit(path, '/', absl::SkipEmpty());
+       const std::string& component : components) {
+    RIDGE_CO_ASSIGN(name.parent, co_await look_up_name(name));
+    if (!name.parent->inode->is_directory()) co_return make_system_error(ENOTDIR, name.name);
+    RIDGE_CO_TRY(co_await check_permission(*name.parent->inode, X_OK));
+    name.name = component;
+  }
+  co_return name;
+}
+
+Task<Result<std::shared_ptr<Entry>>> Thread::walk_path(const std::string& path) {
+  RIDGE_CO_ASSIGN(const Name name, co_await walk_to_parent(path));
+  co_return co_await look_up_name(name);
+}
+
+}  // namespace ridge::kernel
