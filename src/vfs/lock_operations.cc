@@ -100,6 +100,12 @@ Task<Status> undo_flock_after_resize(const Request& request, InodeId inode_id, F
   co_return is_undone ? status : Status();
 }
 
+// Without it, the next owner would wait until the offer to this waiter has expired.
+Task<> cancel_lock_wait(NamespaceClient& names, InodeId inode_id, FileLock lock) {
+  lock.mode = LockMode::kUnlocked;
+  co_await with_timeout(kLockCheckTimeout, names.wait_for_lock(make_lock_credentials(), inode_id, lock));
+}
+
 Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, bool should_wait) {
   MountContext& context = request.get_context();
   const std::shared_ptr<FileHandle> handle = context.files.get(handle_id);
@@ -118,8 +124,13 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
       co_return co_await undo_flock_after_resize(request, file.get_inode_id(), lock, initial_size);
     if (!status.has_error_code(ErrorCode::kWouldBlock)) co_return status;
     if (should_wait) {
-      RIDGE_CO_TRY(co_await request.run_until_interrupted(
-          request.get_namespace().wait_for_lock(make_lock_credentials(), file.get_inode_id(), lock)));
+      NamespaceClient& names = request.get_namespace();
+      const Status wait_status = co_await request.run_until_interrupted(
+          names.wait_for_lock(make_lock_credentials(), file.get_inode_id(), lock));
+      if (!wait_status) {
+        context.background_tasks.spawn(cancel_lock_wait(names, file.get_inode_id(), lock));
+        co_return wait_status;
+      }
     } else if (lock.kind == LockKind::kFlock && !is_retry) {
       co_await sleep_for(kReleaseDelay);
     } else if (lock.mode == LockMode::kExclusive && !request.is_abandoned()) {

@@ -2,6 +2,7 @@
 
 #include "base/simulation_hooks.h"
 #include "meta/lock_holders.h"
+#include "meta/namespace/lock_queue.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
 
@@ -9,6 +10,8 @@ namespace ridge {
 namespace {
 
 constexpr Duration kMaxLockWait = 5s;
+// After this time, a SetLockRequest passes the waiters that do not accept their offers.
+constexpr Duration kMaxOfferWait = 2s;
 // At this count, the shard forgets a quarter of the holders, as far as they have expired.
 constexpr size_t kMaxHolderCount = 16384;
 
@@ -238,32 +241,113 @@ Task<Result<EmptyReply>> FileLocks::handle_announce_close(const Identity& identi
   co_return co_await shard_.run_read<EmptyReply>(identity, request.header, InodeId{}, announce_close);
 }
 
+bool FileLocks::has_conflict(const SetLockRequest& request) {
+  const BackgroundTransaction transaction(shard_.get_leadership());
+  return find_lock_conflict(filter_live_locks(load_locks(*transaction, request.inode_id)),
+                            {request.header.session_id, request.lock})
+      .has_value();
+}
+
 Task<> FileLocks::wait_for_announced_closes(const SetLockRequest& request) {
   const TimePoint deadline = get_time() + AnnounceCloseRequest::kMaxDuration;
-  const auto has_conflict = [&] {
-    const BackgroundTransaction transaction(shard_.get_leadership());
-    return find_lock_conflict(filter_live_locks(load_locks(*transaction, request.inode_id)),
-                              {request.header.session_id, request.lock})
-        .has_value();
-  };
   while (true) {
     TimePoint end_time = TimePoint::min();
     for (auto entry = close_deadlines_.lower_bound({request.inode_id, SessionId{}});
          entry != close_deadlines_.end() && entry->first.first == request.inode_id; ++entry)
       end_time = std::max(end_time, std::min(entry->second, deadline));
-    if (end_time <= get_time() || !has_conflict()) co_return;
+    if (end_time <= get_time() || !has_conflict(request)) co_return;
     const std::shared_ptr<Condition> condition = change_conditions_.at(request.inode_id);
     co_await condition->wait_until(end_time);
   }
 }
 
+std::shared_ptr<LockQueue> FileLocks::find_queue(InodeId inode_id) const {
+  const auto entry = queues_.find(inode_id);
+  return entry == queues_.end() ? nullptr : entry->second;
+}
+
+void FileLocks::mark_queue_changed(InodeId inode_id, const FileLock& lock) {
+  if (const std::shared_ptr<LockQueue> queue = find_queue(inode_id)) queue->mark_changed(lock);
+}
+
+void FileLocks::update_queue(InodeId inode_id, LockQueue& queue) {
+  queue.remove_expired_waiters();
+  if (!queue.has_changed_range()) return;
+  const BackgroundTransaction transaction(shard_.get_leadership());
+  queue.make_offers(filter_live_locks(load_locks(*transaction, inode_id)));
+}
+
+Task<> FileLocks::run_queue(InodeId inode_id, std::shared_ptr<LockQueue> queue) {
+  // The task starts inside a transaction.
+  co_await yield_now();
+  for (update_queue(inode_id, *queue); !queue->is_empty(); update_queue(inode_id, *queue))
+    co_await queue->wait_for_change();
+  queues_.erase(inode_id);
+}
+
+Task<Result<TestLockReply>> FileLocks::wait_in_queue(const Identity& identity,
+                                                     const TestLockRequest& request) {
+  const TimePoint deadline = get_time() + kMaxLockWait;
+  const bool is_cancellation = request.lock.mode == LockMode::kUnlocked;
+  std::shared_ptr<LockQueue::Entry> entry;
+  const auto change_queue = [&](RequestContext& context) -> Result<EmptyReply> {
+    RIDGE_TRY(shard_.activate_session(context));
+    HeldLock waiter{context.session_id, request.lock};
+    std::shared_ptr<LockQueue> queue = find_queue(request.inode_id);
+    if (is_cancellation) {
+      for (const LockMode mode : {LockMode::kShared, LockMode::kExclusive}) {
+        waiter.lock.mode = mode;
+        if (queue != nullptr) queue->remove_waiter(waiter);
+      }
+      return EmptyReply{};
+    }
+    RIDGE_ASSIGN(const Inode inode, shard_.get_inodes().load(context.transaction, request.inode_id));
+    RIDGE_TRY(check_lock_access(context.caller, inode, request.lock));
+    if (queue == nullptr) {
+      queue = queues_[request.inode_id] = std::make_shared<LockQueue>();
+      queue_tasks_.spawn(run_queue(request.inode_id, queue));
+    }
+    entry = queue->add_waiter(waiter, deadline);
+    return EmptyReply{};
+  };
+  RIDGE_CO_TRY(co_await shard_.run_read<EmptyReply>(
+      identity, request.header, is_cancellation ? InodeId{} : request.inode_id, change_queue));
+  if (is_cancellation) co_return TestLockReply{};
+  if (entry->state == LockQueue::State::kWaiting) co_await entry->state_changed.wait_until(deadline);
+  // The reply only tells the client when to send a SetLockRequest, so it need not wait for the release's
+  // commit.
+  co_return entry->state == LockQueue::State::kWaiting ? TestLockReply{request.lock} : TestLockReply{};
+}
+
+// An offer is no lock, and its waiter may be dead, so it delays a conflicting request instead of refusing it.
+Task<> FileLocks::wait_for_offers(const SetLockRequest& request) {
+  const TimePoint deadline = get_time() + kMaxOfferWait;
+  while (const std::shared_ptr<LockQueue> queue = find_queue(request.inode_id)) {
+    update_queue(request.inode_id, *queue);
+    const auto offer = queue->find_conflicting_offer({request.header.session_id, request.lock});
+    if (offer == nullptr || has_conflict(request) || !co_await offer->state_changed.wait_until(deadline))
+      break;
+  }
+}
+
 Task<Result<SetLockReply>> FileLocks::handle_set_lock(const Identity& identity, SetLockRequest request) {
   co_await wait_for_announced_closes(request);
+  co_await wait_for_offers(request);
+  const auto set_lock_and_dequeue = [&](RequestContext& context) {
+    Result<SetLockReply> reply = set_lock(context, request);
+    if (const std::shared_ptr<LockQueue> queue = find_queue(request.inode_id)) {
+      if (reply.has_error_code(ErrorCode::kWouldBlock))
+        queue->revoke_offer({context.session_id, request.lock});
+      else
+        queue->remove_waiter({context.session_id, request.lock});
+      queue->mark_changed(request.lock);
+    }
+    return reply;
+  };
   // Releasing a lock needs no permission.
   const InodeId subject_id = request.lock.mode == LockMode::kUnlocked ? InodeId{} : request.inode_id;
-  co_return co_await shard_.run_mutation<SetLockReply>(
-      identity, request.header, subject_id,
-      [&](RequestContext& context) { return set_lock(context, request); });
+  co_return co_await shard_.run_mutation<SetLockReply>(identity, request.header, subject_id,
+                                                       set_lock_and_dequeue);
 }
 
 std::shared_ptr<FileLocks::HolderCheck> FileLocks::get_holder_check(SessionId session_id) {
@@ -299,8 +383,7 @@ TestLockReply FileLocks::test_lock(Transaction& transaction, const TestLockReque
   std::vector<SessionId> unconfirmed_ids;
   for (const HeldLock& held : filter_live_locks(load_locks(transaction, request.inode_id))) {
     if (!is_lock_conflict(held, {request.header.session_id, request.lock})) continue;
-    if (request.should_wait || held.lock.mode == LockMode::kExclusive ||
-        held.session_id == request.header.session_id ||
+    if (held.lock.mode == LockMode::kExclusive || held.session_id == request.header.session_id ||
         get_holder_check(held.session_id)->confirmed_sequence >= check_sequence ||
         RIDGE_IS_BUG_PLANTED("shared-lock-not-confirmed"))
       return {held.lock};
@@ -318,11 +401,11 @@ TestLockReply FileLocks::test_lock(Transaction& transaction, const TestLockReque
 
 Task<Result<TestLockReply>> FileLocks::handle_test_lock(const Identity& identity, TestLockRequest request) {
   RIDGE_CO_TRY(validate_lock(request.lock));
+  if (request.should_wait) co_return co_await wait_in_queue(identity, request);
   const uint64_t check_sequence = ++check_sequence_;
   const auto should_delay_reply = [&] {
     const BackgroundTransaction transaction(shard_.get_leadership());
-    const TestLockReply reply = test_lock(*transaction, request, check_sequence);
-    return request.should_wait ? reply.conflict.has_value() : reply.is_unconfirmed;
+    return test_lock(*transaction, request, check_sequence).is_unconfirmed;
   };
   const TimePoint deadline = get_time() + kMaxLockWait;
   while (should_delay_reply()) {
@@ -331,7 +414,7 @@ Task<Result<TestLockReply>> FileLocks::handle_test_lock(const Identity& identity
   }
   const auto test_and_revoke = [&](RequestContext& context) {
     const TestLockReply reply = test_lock(context.transaction, request, check_sequence);
-    if (reply.conflict || request.should_wait) return reply;
+    if (reply.conflict) return reply;
     // SQLite recovers a database after this answer.
     const std::vector<HeldLock> old_locks = load_locks(context.transaction, request.inode_id);
     std::vector<HeldLock> new_locks = old_locks;
@@ -351,13 +434,16 @@ void FileLocks::erase_locks(Transaction& transaction, InodeId inode_id) {
   std::vector<HeldLock> new_locks = old_locks;
   revoke_locks(transaction, inode_id, new_locks, [](const HeldLock&) { return true; });
   replace_locks(transaction, inode_id, old_locks, {});
+  mark_queue_changed(inode_id, FileLock{});
 }
 
 void FileLocks::end_session(SessionId session_id) {
   if (const auto check = holder_checks_.extract(session_id)) check.mapped()->requested.notify_all();
   for (auto holder = holders_.lower_bound({session_id, InodeId{}});
-       holder != holders_.end() && holder->first == session_id; ++holder)
+       holder != holders_.end() && holder->first == session_id; ++holder) {
     change_conditions_.at(holder->second)->notify_all();
+    mark_queue_changed(holder->second, FileLock{});
+  }
 }
 
 }  // namespace ridge

@@ -12,12 +12,15 @@
 #include "meta/shard.h"
 #include "protocol/namespace_messages.h"
 #include "runtime/synchronization.h"
+#include "runtime/task_group.h"
 
 namespace ridge {
 
+class LockQueue;
+
 // The advisory locks on one shard's inodes. They are stored, so they survive failover. A lock of an expired
 // session is lost when another owner asks for it, and then invalidates the session's fence until its release.
-// Waiters are not queued: they are woken by every change and try again.
+// A TestLockRequest with `should_wait` waits in the LockQueue of its file, or leaves it with kUnlocked.
 class FileLocks {
  public:
   explicit FileLocks(Shard& shard);
@@ -58,16 +61,27 @@ class FileLocks {
   void replace_locks(Transaction& transaction, InodeId inode_id, const std::vector<HeldLock>& old_locks,
                      std::vector<HeldLock> new_locks);
   Task<> wait_for_announced_closes(const SetLockRequest& request);
+  // Returns null if the inode has no waiter.
+  std::shared_ptr<LockQueue> find_queue(InodeId inode_id) const;
+  void mark_queue_changed(InodeId inode_id, const FileLock& lock);
+  // Call it outside a transaction.
+  void update_queue(InodeId inode_id, LockQueue& queue);
+  Task<> run_queue(InodeId inode_id, std::shared_ptr<LockQueue> queue);
+  Task<Result<TestLockReply>> wait_in_queue(const Identity& identity, const TestLockRequest& request);
+  Task<> wait_for_offers(const SetLockRequest& request);
+  bool has_conflict(const SetLockRequest& request);
   void end_session(SessionId session_id);
 
   Shard& shard_;
   absl::btree_set<std::pair<SessionId, InodeId>> holders_;
   // When each announced close ends. Only for `holders_`.
   absl::btree_map<std::pair<InodeId, SessionId>, TimePoint> close_deadlines_;
-  // For each inode that has locks. Waiters share the condition, which outlives the entry.
+  // For each inode that has locks. Requests share the condition, which outlives the entry.
   absl::flat_hash_map<InodeId, std::shared_ptr<Condition>> change_conditions_;
   absl::flat_hash_map<SessionId, std::shared_ptr<HolderCheck>> holder_checks_;
   uint64_t check_sequence_ = 0;
+  absl::flat_hash_map<InodeId, std::shared_ptr<LockQueue>> queues_;
+  TaskGroup queue_tasks_;
 };
 
 }  // namespace ridge

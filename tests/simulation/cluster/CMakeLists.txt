@@ -83,6 +83,8 @@ ridge_add_planted_bug_test(no-garbage-collection "keeps .* blobs that no file re
 ridge_add_planted_bug_test(confirmed-lock-is-not-renewed "both extended the guarded file")
 ridge_add_planted_bug_test(inherited-lock-is-not-fenced "both extended the guarded file")
 ridge_add_planted_bug_test(lock-fence-ignores-other-shards "both extended the guarded file" --fault pause)
+ridge_add_planted_bug_test(lock-offered-to-newest-waiter "wrong lock order")
+ridge_add_planted_bug_test(lock-upgrade-waits-in-order "lock deadlock")
 ridge_add_planted_bug_test(flag-ignores-next-lock-owner "data loss: the next lock owner")
 ridge_add_planted_bug_test(name-reservation-ignored "reserved name taken")
 ridge_add_planted_bug_test(no-lock-fence "two lock holders" --fault pause)

@@ -1,6 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "client/namespace/lock_inheritance.h"
+#include "runtime/task_group.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
 #include "simulation/cluster/workload.h"
@@ -78,9 +79,50 @@ class LockWorkload final : public Workload {
     CO_ASSERT_TRUE(status.has_value()) << "no convergence: a lock outlives its client";
     EXPECT_OK(*status);
     EXPECT_OK(co_await client.get_namespace().set_lock({}, inode_id_, {}));
+    EXPECT_TRUE(co_await with_timeout(1min, check_lock_order(client.get_namespace())))
+        << "lock deadlock: a waiter without a conflict did not get its lock";
   }
 
  private:
+  static uint64_t count_branches(std::string_view name) {
+    return get_hooks().counters[fmt::format("branch: {}", name)];
+  }
+
+  Task<> take_and_release_lock(NamespaceClient& names, uint64_t owner_id, std::vector<uint64_t>& owner_ids) {
+    EXPECT_OK(co_await names.set_lock({}, inode_id_, {.mode = LockMode::kExclusive, .owner_id = owner_id},
+                                      /*should_wait=*/true));
+    owner_ids.push_back(owner_id);
+    EXPECT_OK(co_await names.set_lock({}, inode_id_, {.owner_id = owner_id}));
+  }
+
+  // Writers queue behind two readers, and then one reader upgrades. It must get the lock before them.
+  Task<> check_lock_order(NamespaceClient& names) {
+    constexpr uint64_t kWaiterCount = 4;
+    const uint64_t reader_id = ++owner_count_;
+    std::vector<uint64_t> expected_ids(kWaiterCount);
+    for (uint64_t& owner_id : expected_ids) owner_id = ++owner_count_;
+    for (const uint64_t owner_id : {reader_id, expected_ids.front()}) {
+      EXPECT_OK(co_await names.set_lock({}, inode_id_, {.mode = LockMode::kShared, .owner_id = owner_id},
+                                        /*should_wait=*/true));
+    }
+    const uint64_t initial_count = count_branches("lock waiter queued");
+    std::vector<uint64_t> owner_ids;
+    TaskGroup waiters;
+    for (uint64_t count = 1; count <= kWaiterCount; ++count) {
+      waiters.spawn(take_and_release_lock(names, expected_ids[count % kWaiterCount], owner_ids));
+      while (count_branches("lock waiter queued") < initial_count + count) co_await sleep_for(10ms);
+    }
+    const uint64_t initial_expiry_count = count_branches("lock offer expired");
+    EXPECT_OK(co_await names.set_lock({}, inode_id_, {.owner_id = reader_id}));
+    co_await waiters.join();
+    // A change of the leader, or a late reply to an offer, changes the order.
+    if (count_branches("lock waiter queued") != initial_count + kWaiterCount ||
+        count_branches("lock offer expired") != initial_expiry_count)
+      co_return;
+    increment_counter("check: lock order");
+    EXPECT_EQ(owner_ids, expected_ids) << "wrong lock order";
+  }
+
   Task<Status> extend_guarded_file(NamespaceClient& names, uint64_t size) {
     RIDGE_CO_TRY(
         co_await names.set_attributes({}, guarded_inode_id_, {.size = size + 1, .is_extension_only = true}));
@@ -144,6 +186,9 @@ class LockWorkload final : public Workload {
       const absl::Cleanup finish_owner = [&] { owner_ids.insert(lock.owner_id); };
       const std::optional<Status> status = co_await with_timeout(
           300ms, client.get_namespace().set_lock({}, inode_id_, lock, draw_boolean(0.5)));
+      if (!status && draw_boolean(0.9))
+        std::ignore =
+            co_await client.get_namespace().wait_for_lock({}, inode_id_, {.owner_id = lock.owner_id});
       RIDGE_CO_TRY(status.value_or(Error{ErrorCode::kWouldBlock}));
       RIDGE_CO_TRY(co_await increment_size(client, file));
     }

@@ -515,6 +515,84 @@ SIMULATION_TEST_F(Sessions, ReleaseWakesAWaiterButNotACancelledOne) {
   EXPECT_TRUE(co_await wait_until([&] { return is_acquired; }, 1s));
 }
 
+struct LockWaiters : Sessions {
+  Task<> start_with_holder() {
+    CO_ASSERT_OK(co_await start());
+    file_id = co_await create_file(kRootInode, "file");
+    CO_ASSERT_OK(co_await names->set_lock(kRoot, file_id, kExclusiveLock));
+  }
+  Task<> acquire_and_record(NamespaceClient& locker, FileLock lock) {
+    CO_ASSERT_OK(co_await locker.set_lock(kRoot, file_id, lock, /*should_wait=*/true));
+    owner_ids.push_back(lock.owner_id);
+  }
+  Task<> add_waiter(TaskGroup& waiters, FileLock lock) {
+    waiters.spawn(acquire_and_record(*names, lock));
+    co_await sleep_for(700ms);
+  }
+  Task<> release_lock(uint64_t owner_id) {
+    EXPECT_OK(co_await names->set_lock(kRoot, file_id, {.owner_id = owner_id}));
+    co_await sleep_for(300ms);
+  }
+
+  InodeId file_id{};
+  std::vector<uint64_t> owner_ids;
+};
+
+// The waits span several long polls.
+SIMULATION_TEST_F(LockWaiters, GetTheLockInArrivalOrder) {
+  co_await start_with_holder();
+  TaskGroup waiters;
+  for (uint64_t owner_id = 2; owner_id <= 30; ++owner_id)
+    co_await add_waiter(waiters, {.mode = LockMode::kExclusive, .owner_id = owner_id});
+  for (uint64_t owner_id = 1; owner_id < 30; ++owner_id) {
+    CO_ASSERT_OK(co_await names->set_lock(kRoot, file_id, {.owner_id = owner_id}));
+    EXPECT_ERROR(co_await names->set_lock(kRoot, file_id, kExclusiveLock), ErrorCode::kWouldBlock);
+    co_await sleep_for(300ms);
+    CO_ASSERT_EQ(std::exchange(owner_ids, {}), std::vector{owner_id + 1});
+  }
+}
+
+SIMULATION_TEST_F(LockWaiters, BlockedWaiterDelaysNoOther) {
+  co_await start_with_holder();
+  TaskGroup waiters;
+  co_await add_waiter(waiters, {.mode = LockMode::kShared, .owner_id = 2, .end_offset = 10});
+  co_await add_waiter(waiters, {.mode = LockMode::kExclusive, .owner_id = 3});
+  co_await add_waiter(waiters, {.mode = LockMode::kShared, .owner_id = 4, .end_offset = 10});
+  co_await add_waiter(waiters, {.mode = LockMode::kExclusive, .owner_id = 5, .begin_offset = 10});
+  co_await release_lock(1);
+  std::ranges::sort(owner_ids);
+  EXPECT_EQ(owner_ids, (std::vector<uint64_t>{2, 4, 5}));
+  co_await fail_over(kShard);
+  for (const uint64_t owner_id : {2, 4, 5}) co_await release_lock(owner_id);
+  EXPECT_TRUE(co_await wait_until([&] { return owner_ids.back() == 3; }, kSessionTimeout));
+}
+
+SIMULATION_TEST_F(LockWaiters, DeadWaitersCauseNoRefusalAndABoundedDelay) {
+  co_await start_with_holder();
+  TaskGroup dead_waiters;
+  for (uint64_t owner_id = 3; owner_id < 100; ++owner_id)
+    dead_waiters.spawn(acquire_and_record(*names, {.mode = LockMode::kExclusive, .owner_id = owner_id}));
+  co_await sleep_for(1s);
+  dead_waiters.cancel_all();
+  TaskGroup waiters;
+  co_await add_waiter(waiters, {.mode = LockMode::kExclusive, .owner_id = 2});
+  co_await release_lock(1);
+  EXPECT_OK(co_await names->set_lock(kRoot, file_id, kExclusiveLock));
+  co_await release_lock(1);
+  EXPECT_TRUE(co_await wait_until([&] { return !owner_ids.empty(); }, 3s));
+}
+
+SIMULATION_TEST_F(LockWaiters, CancellationRemovesTheWaiterAtOnce) {
+  co_await start_with_holder();
+  const FileLock lock{.mode = LockMode::kExclusive, .owner_id = 3};
+  EXPECT_FALSE(co_await with_timeout(1s, acquire_and_record(*names, lock)));
+  TaskGroup waiters;
+  co_await add_waiter(waiters, {.mode = LockMode::kExclusive, .owner_id = 2});
+  CO_ASSERT_OK(co_await names->wait_for_lock(kRoot, file_id, {.owner_id = lock.owner_id}));
+  co_await release_lock(1);
+  EXPECT_EQ(owner_ids, std::vector<uint64_t>{2});
+}
+
 SIMULATION_TEST_F(Sessions, FailedFlockUpgradeDropsTheSharedLock) {
   CO_ASSERT_OK(co_await start());
   const InodeId file_id = co_await create_file(kRootInode, "file");
