@@ -1,5 +1,6 @@
 """flock and fcntl locks between two mounts."""
 
+import contextlib
 import errno
 import fcntl
 import os
@@ -111,6 +112,35 @@ def test_lock_wait_ends_by_a_signal_or_the_death_of_the_owner(directories: Direc
             owner.kill()
             assert owner.wait(COMMAND_TIMEOUT_S) == -signal.SIGKILL
             assert waiter.stdout.readline() == "locked\n"
+
+
+QUEUED_LOCK_SCRIPT = SCRIPT_PREFIX + """
+descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_APPEND)
+print("started")
+take_lock(descriptor, sys.argv[2])
+os.write(descriptor, sys.argv[3].encode())
+"""
+
+
+@pytest.mark.parametrize("kind", LOCK_KINDS)
+def test_waiters_get_a_lock_in_arrival_order(directories: Directories, kind: str) -> None:
+    with contextlib.ExitStack() as stack:
+        waiters = []
+        with open_descriptor(directories[0] / "file", OPEN_FLAGS) as holder:
+            assert try_lock(holder, kind)
+            for index in range(8):
+                path = directories[index % 2] / "file"
+                waiters.append(stack.enter_context(start_python(QUEUED_LOCK_SCRIPT, path, kind, index)))
+                assert waiters[-1].stdout.readline() == "started\n"
+                wait_for_blocked_request(waiters[-1])
+                # Each refusal is a round trip to the shard, and a waiter needs two to join the queue.
+                with open_descriptor(directories[1] / "file", OPEN_FLAGS) as descriptor:
+                    assert not any(try_lock(descriptor, kind) for _ in range(5))
+            killed_waiter = waiters.pop(2)
+            killed_waiter.kill()
+            killed_waiter.wait(COMMAND_TIMEOUT_S)
+        assert [waiter.wait(COMMAND_TIMEOUT_S) for waiter in waiters] == [0] * 7
+    assert (directories[0] / "file").read_text() == "0134567"
 
 
 SHARED_LOCK_SCRIPT = """
