@@ -7,6 +7,7 @@
 #include "bench/process_usage.h"
 #include "client/namespace/path_resolution.h"
 #include "config/client_config.h"
+#include "protocol/quota_messages.h"
 
 namespace ridge {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kIdlePeriod = 3s;
 constexpr Duration kProtectionTimeout = 30min;
 // `steady` keeps this many bursts, the one being written included.
 constexpr size_t kKeptBurstCount = 3;
+// No run reaches it, but the shards account for each change.
+constexpr uint64_t kQuotaBytes = uint64_t{1} << 50;
 
 TimePoint get_steady_time() { return std::chrono::steady_clock::now(); }
 
@@ -39,12 +42,18 @@ std::string get_faulty_node_name(Fault fault) {
   return fault == Fault::kKillMeta || fault == Fault::kPauseMeta ? "meta-1" : "storage-1";
 }
 
-std::string get_parent_path(const FileSet& files) { return files.path.substr(0, files.path.rfind('/')); }
-
 Task<Status> create_root_directory(Client& client, std::string path, Policy policy) {
   RIDGE_CO_ASSIGN(const Attributes directory,
                   co_await make_directories(client.get_namespace(), {}, std::move(path), 0755));
   RIDGE_CO_TRY(co_await client.set_attributes({}, directory.inode_id, {.policy = policy}));
+  co_return {};
+}
+
+Task<Status> change_quota(Client& client, std::string path, SetQuotaRequest request) {
+  RIDGE_CO_ASSIGN(const InodeReply directory,
+                  co_await resolve_path(client.get_namespace(), {}, std::move(path)));
+  request.tree_id = directory.attributes.inode_id;
+  RIDGE_CO_TRY(co_await client.get_shard_caller().call_mutation(kQuotaShard, request));
   co_return {};
 }
 
@@ -147,9 +156,11 @@ Result<std::vector<pid_t>> CheckpointRun::list_node_pids(NodeRole role) const {
 Status CheckpointRun::set_up() {
   RIDGE_ASSIGN(ConnectionOptions connection, load_client_config(options_.config_path));
   RIDGE_ASSIGN(client_, runtime_.run(Client::connect({.connection = std::move(connection)})));
-  const std::string root_path = get_parent_path(plan_.analyst_files);
+  const std::string& root_path = plan_.root_path;
   hosts_.emplace(*client_, root_path + "-hosts", options_.host_index, options_.host_count);
   if (!options_.is_verify_only) RIDGE_TRY(runtime_.run(create_root_directory(*client_, root_path, policy_)));
+  if (!options_.is_verify_only && options_.host_index == 0)
+    RIDGE_TRY(runtime_.run(change_quota(*client_, root_path, {.byte_limit = kQuotaBytes})));
 
   const uint32_t client_count = options_.workload.client_count;
   const uint32_t writer_host_count = options_.host_count - (options_.has_analyst_host ? 1 : 0);
@@ -410,8 +421,8 @@ Status CheckpointRun::remove_files() {
     RIDGE_TRY(run_command(Action::kDelete, plan_.bursts[index]));
   }
   if (options_.host_index != 0) return {};
-  return runtime_.run(remove_empty_tree(client_->get_namespace(), kRootInode,
-                                        get_parent_path(plan_.analyst_files).substr(1)));
+  RIDGE_TRY(runtime_.run(change_quota(*client_, plan_.root_path, {.should_remove = true})));
+  return runtime_.run(remove_empty_tree(client_->get_namespace(), kRootInode, plan_.root_path.substr(1)));
 }
 
 }  // namespace ridge

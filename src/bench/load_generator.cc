@@ -60,20 +60,9 @@ Task<Status> LoadGenerator::execute(const Command& command, Event& stop_event) {
 }
 
 Task<Status> LoadGenerator::prepare_directory(std::string path) {
-  if (directory_ids_.contains(path)) co_return {};
-  RIDGE_CO_ASSIGN(const Attributes directory,
-                  co_await make_directories(client_.get_namespace(), {}, path, kDirectoryMode));
-  client_.add_policy_hint(directory);
-  directory_ids_[path] = directory.inode_id;
-  co_return {};
-}
-
-Task<Status> LoadGenerator::prepare_all_directories(const FileSet& files) {
-  std::vector<Task<Status>> preparations;
-  preparations.reserve(files.client_count);
-  for (uint32_t index = 0; index < files.client_count; ++index)
-    preparations.push_back(prepare_directory(get_directory_path(files, index)));
-  for (const Status& status : co_await when_all(std::move(preparations))) RIDGE_CO_TRY(status);
+  if (prepared_paths_.contains(path)) co_return {};
+  RIDGE_CO_TRY(co_await make_directories(client_.get_namespace(), {}, path, kDirectoryMode));
+  prepared_paths_.insert(std::move(path));
   co_return {};
 }
 
@@ -86,13 +75,11 @@ Task<> LoadGenerator::process_own_files(const Command& command) {
     co_await operations.join(command.max_operation_count - 1);
     Semaphore::Permit permit = co_await byte_budget.acquire(size);
     if (report_.error_count > 0) break;
-    Link link = get_link(files, index);
-    operations.spawn(
-        record_operation(command.action == Action::kWrite ? write_file(files, index)
-                         : command.action == Action::kVerify
-                             ? verify_file(command, index)
-                             : client_.get_namespace().unlink({}, link.directory_id, std::move(link.name)),
-                         get_time(), std::move(permit)));
+    operations.spawn(record_operation(command.action == Action::kWrite ? write_file(files, index)
+                                      : command.action == Action::kVerify
+                                          ? verify_file(command, index)
+                                          : remove_file(get_file_path(files, index)),
+                                      get_time(), std::move(permit)));
   }
   co_await operations.join();
 }
@@ -100,7 +87,7 @@ Task<> LoadGenerator::process_own_files(const Command& command) {
 Task<Status> LoadGenerator::process_own_records(const Command& command) {
   const FileSet& files = command.files;
   const bool is_write = command.action == Action::kWrite;
-  RIDGE_CO_ASSIGN(OpenFile file, co_await client_.open_file({}, get_link(files, 0),
+  RIDGE_CO_ASSIGN(OpenFile file, co_await client_.open_file({}, get_file_path(files, 0),
                                                             is_write ? O_WRONLY | O_CREAT : O_RDONLY));
   for (const ByteRange range : list_own_records(command)) {
     RIDGE_CO_TRY(co_await (is_write ? file.write(range.begin, generate_contents(files, 0, range))
@@ -111,14 +98,13 @@ Task<Status> LoadGenerator::process_own_records(const Command& command) {
 }
 
 Task<Status> LoadGenerator::look_up_sample(const FileSet& files) {
-  RIDGE_CO_TRY(co_await prepare_all_directories(files));
   std::uniform_int_distribution<uint64_t> file_index(0, get_file_count(files) - 1);
   const TimePoint deadline = get_time() + kMaxLookupPeriod;
   for (uint64_t count = std::min(kLookupSampleSize, get_file_count(files));
        count > 0 && get_time() < deadline; --count) {
-    Link link = get_link(files, file_index(get_runtime().get_random()));
+    std::string path = get_file_path(files, file_index(get_runtime().get_random()));
     const TimePoint start_time = get_time();
-    RIDGE_CO_TRY(co_await client_.get_namespace().lookup({}, link.directory_id, std::move(link.name)));
+    RIDGE_CO_TRY(co_await look_up_file(std::move(path)));
     record_latency(start_time);
   }
   co_return {};
@@ -126,7 +112,6 @@ Task<Status> LoadGenerator::look_up_sample(const FileSet& files) {
 
 Task<Status> LoadGenerator::read_continuously(const Command& command, Event& stop_event) {
   const FileSet& files = command.files;
-  RIDGE_CO_TRY(co_await prepare_all_directories(files));
   std::vector<double> weights(get_file_count(files));
   for (size_t rank = 0; rank < weights.size(); ++rank) weights[rank] = std::pow(rank + 1, -kZipfExponent);
   std::discrete_distribution<uint64_t> popularity(weights.begin(), weights.end());
@@ -142,19 +127,33 @@ Task<Status> LoadGenerator::read_continuously(const Command& command, Event& sto
   co_return {};
 }
 
-Link LoadGenerator::get_link(const FileSet& files, uint64_t file_index) const {
-  return {directory_ids_.at(get_directory_path(files, file_index % files.client_count)),
-          get_file_name(file_index)};
+Task<Result<InodeReply>> LoadGenerator::look_up_file(std::string path, OpenOptions open) {
+  RIDGE_CO_ASSIGN(Link link, co_await client_.resolve_link({}, std::move(path)));
+  co_return co_await client_.get_namespace().lookup({}, link.directory_id, std::move(link.name), open);
+}
+
+Task<Status> LoadGenerator::remove_file(std::string path) {
+  RIDGE_CO_ASSIGN(Link link, co_await client_.resolve_link({}, std::move(path)));
+  co_return co_await client_.get_namespace().unlink({}, link.directory_id, std::move(link.name));
+}
+
+Task<Status> LoadGenerator::rename_file(std::string old_path, std::string new_path) {
+  RIDGE_CO_ASSIGN(Link source, co_await client_.resolve_link({}, std::move(old_path)));
+  RIDGE_CO_ASSIGN(Link destination, co_await client_.resolve_link({}, std::move(new_path)));
+  co_return co_await client_.get_namespace().rename({}, std::move(source), std::move(destination));
 }
 
 Task<Status> LoadGenerator::write_file(const FileSet& files, uint64_t file_index) {
   const ByteRange range = get_written_range(files, file_index);
   Bytes contents = generate_contents(files, file_index, range);
+  const std::string path = get_file_path(files, file_index);
   if (range.size() == get_file_size(files, file_index)) {
-    RIDGE_CO_TRY(co_await client_.put_file({}, get_link(files, file_index), std::move(contents)));
+    const std::string written_path = get_written_path(files, file_index);
+    RIDGE_CO_TRY(co_await client_.put_file({}, written_path, std::move(contents)));
+    if (written_path != path) RIDGE_CO_TRY(co_await rename_file(written_path, path));
     co_return {};
   }
-  RIDGE_CO_ASSIGN(OpenFile file, co_await client_.open_file({}, get_link(files, file_index), O_WRONLY));
+  RIDGE_CO_ASSIGN(OpenFile file, co_await client_.open_file({}, path, O_WRONLY));
   RIDGE_CO_TRY(co_await file.write(range.begin, std::move(contents)));
   co_return co_await file.close();
 }
@@ -162,9 +161,8 @@ Task<Status> LoadGenerator::write_file(const FileSet& files, uint64_t file_index
 Task<Status> LoadGenerator::verify_file(const Command& command, uint64_t file_index) {
   const Status status = co_await verify_range(command.files, file_index, kWholeFile);
   if (!command.allows_lost_files || !status.has_error_code(ErrorCode::kDataUnavailable)) co_return status;
-  const Link link = get_link(command.files, file_index);
-  RIDGE_CO_ASSIGN(const InodeReply file, co_await client_.get_namespace().lookup(
-                                             {}, link.directory_id, link.name, {.access = kReadAccess}));
+  RIDGE_CO_ASSIGN(const InodeReply file,
+                  co_await look_up_file(get_file_path(command.files, file_index), {.access = kReadAccess}));
   if (!file.layout || file.layout->chunk_counts.lost == 0) co_return status;
   ++report_.lost_file_count;
   co_return {};
@@ -172,15 +170,15 @@ Task<Status> LoadGenerator::verify_file(const Command& command, uint64_t file_in
 
 Task<Status> LoadGenerator::verify_range(const FileSet& files, uint64_t file_index, ByteRange range) {
   RIDGE_CO_ASSIGN(const FileContents contents,
-                  co_await client_.get_file({}, get_link(files, file_index), range));
+                  co_await client_.get_file({}, get_file_path(files, file_index), range));
   const uint64_t size = get_file_size(files, file_index);
   if (contents.attributes.size == size &&
       is_expected_contents(files, file_index, intersect_range(range, {0, size}), contents.data)) {
     co_return {};
   }
   ++report_.wrong_read_count;
-  co_return make_error(ErrorCode::kCorrupt, "{} of {} has the wrong size or contents",
-                       get_file_name(file_index), files.path);
+  co_return make_error(ErrorCode::kCorrupt, "{} has the wrong size or contents",
+                       get_file_path(files, file_index));
 }
 
 Task<> LoadGenerator::record_operation(Task<Status> operation, TimePoint start_time,

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <set>
 #include <string>
 
 #include "bench/commands.h"
@@ -9,7 +9,7 @@
 
 namespace ridge {
 
-// Carries out the commands of one benchmark client.
+// Carries out the commands of one benchmark client. Like the APIs, each call resolves an absolute path.
 class LoadGenerator {
  public:
   explicit LoadGenerator(Client& client) : client_(client) {}
@@ -20,13 +20,14 @@ class LoadGenerator {
  private:
   Task<Status> execute(const Command& command, Event& stop_event);
   Task<Status> prepare_directory(std::string path);
-  Task<Status> prepare_all_directories(const FileSet& files);
   Task<> process_own_files(const Command& command);
   Task<Status> process_own_records(const Command& command);
   Task<Status> look_up_sample(const FileSet& files);
   Task<Status> read_continuously(const Command& command, Event& stop_event);
 
-  Link get_link(const FileSet& files, uint64_t file_index) const;
+  Task<Result<InodeReply>> look_up_file(std::string path, OpenOptions open = {});
+  Task<Status> remove_file(std::string path);
+  Task<Status> rename_file(std::string old_path, std::string new_path);
   Task<Status> write_file(const FileSet& files, uint64_t file_index);
   Task<Status> verify_file(const Command& command, uint64_t file_index);
   Task<Status> verify_range(const FileSet& files, uint64_t file_index, ByteRange range);
@@ -36,7 +37,7 @@ class LoadGenerator {
   void record_error(const Error& error);
 
   Client& client_;
-  std::map<std::string, InodeId> directory_ids_;
+  std::set<std::string> prepared_paths_;
   Report report_;
 };
 

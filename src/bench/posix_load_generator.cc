@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cstdio>
 #include <filesystem>
 #include <future>
 
@@ -49,9 +50,9 @@ Status verify_ranges(const std::string& path, const FileSet& files, uint64_t fil
   return make_error(ErrorCode::kCorrupt, "{} has the wrong size or contents", path);
 }
 
-Status process_file(const Command& command, const std::string& directory, uint64_t file_index) {
+Status process_file(const Command& command, const std::string& mount_point, uint64_t file_index) {
   const FileSet& files = command.files;
-  const std::string path = directory + "/" + get_file_name(file_index);
+  const std::string path = mount_point + get_file_path(files, file_index);
   if (command.action == Action::kDelete)
     return ::unlink(path.c_str()) == 0 ? Status() : make_system_error(errno, "cannot remove " + path);
   const bool is_write = command.action == Action::kWrite;
@@ -59,17 +60,21 @@ Status process_file(const Command& command, const std::string& directory, uint64
       files.shared_file_size > 0 ? list_own_records(command)
                                  : std::vector{is_write ? get_written_range(files, file_index)
                                                         : ByteRange{0, get_file_size(files, file_index)}};
-  return (is_write ? write_ranges : verify_ranges)(path, files, file_index, ranges);
+  if (!is_write) return verify_ranges(path, files, file_index, ranges);
+  const std::string written_path = mount_point + get_written_path(files, file_index);
+  RIDGE_TRY(write_ranges(written_path, files, file_index, ranges));
+  if (written_path == path || ::rename(written_path.c_str(), path.c_str()) == 0) return {};
+  return make_system_error(errno, "cannot rename " + written_path);
 }
 
-Report process_files(const Command& command, const std::string& directory,
+Report process_files(const Command& command, const std::string& mount_point,
                      std::atomic<uint64_t>& next_index) {
   Report report;
   while (report.error_count == 0) {
     const uint64_t index = next_index.fetch_add(command.files.client_count);
     if (index >= get_file_count(command.files)) break;
     const TimePoint start_time = std::chrono::steady_clock::now();
-    if (const Status status = process_file(command, directory, index); !status) {
+    if (const Status status = process_file(command, mount_point, index); !status) {
       merge_report(report, {.wrong_read_count = status.has_error_code(ErrorCode::kCorrupt) ? 1U : 0U,
                             .error_count = 1,
                             .first_error = status.error().message});
@@ -97,7 +102,7 @@ Report run_command(const Command& command, const std::string& mount_point) {
   std::vector<std::future<Report>> threads(
       std::clamp<uint64_t>(command.max_byte_count * file_count / byte_count, 1, command.max_operation_count));
   for (std::future<Report>& thread : threads)
-    thread = std::async(std::launch::async, [&] { return process_files(command, directory, next_index); });
+    thread = std::async(std::launch::async, [&] { return process_files(command, mount_point, next_index); });
   Report report;
   for (std::future<Report>& thread : threads) merge_report(report, thread.get());
   return report;

@@ -61,10 +61,19 @@ uint64_t get_file_size(const FileSet& files, uint64_t file_index) {
   return std::max<uint64_t>(1, static_cast<uint64_t>(kSmallMeanSize * std::exp(normal - 0.5)));
 }
 
-std::string get_file_name(uint64_t file_index) { return fmt::format("file-{}", file_index); }
-
 std::string get_directory_path(const FileSet& files, uint32_t client_index) {
-  return files.is_single_directory ? files.path : fmt::format("{}/client-{}", files.path, client_index);
+  return files.is_single_directory ? files.path + "/all-clients"
+                                   : fmt::format("{}/client-{}", files.path, client_index);
+}
+
+std::string get_file_path(const FileSet& files, uint64_t file_index) {
+  return fmt::format("{}/file-{}", get_directory_path(files, file_index % files.client_count), file_index);
+}
+
+std::string get_written_path(const FileSet& files, uint64_t file_index) {
+  const bool is_renamed =
+      files.uses_rename && get_written_range(files, file_index).size() == get_file_size(files, file_index);
+  return get_file_path(files, file_index) + (is_renamed ? ".tmp" : "");
 }
 
 ByteRange get_written_range(const FileSet& files, uint64_t file_index) {
@@ -124,17 +133,21 @@ WorkloadPlan plan_workload(const WorkloadOptions& options, const std::string& ro
   const auto scale_count = [&](double count) {
     return std::max<uint64_t>(1, std::llround(count * options.scale));
   };
-  WorkloadPlan plan{.default_policy = {.data_mirror_count = 2},
-                    .analyst_files = {.path = root_path + "/earlier-run",
+  const std::string case_path = root_path + "/projects/climate/user/case";
+  WorkloadPlan plan{.root_path = root_path,
+                    .default_policy = {.data_mirror_count = 2},
+                    .analyst_files = {.path = case_path + "/earlier-run",
                                       .seed = mix_bits(options.seed),
                                       .client_count = options.client_count,
                                       .small_file_count = std::max<uint64_t>(100, scale_count(10'000))},
-                    .preloaded_files = {.path = root_path + "/preloaded",
+                    .preloaded_files = {.path = case_path + "/preloaded",
                                         .seed = mix_bits(~options.seed),
                                         .client_count = options.client_count,
                                         .fixed_size_file_count = options.preloaded_file_count,
                                         .fixed_file_size = options.preloaded_file_size}};
-  FileSet burst{.client_count = options.client_count, .is_single_directory = options.is_single_directory};
+  FileSet burst{.client_count = options.client_count,
+                .is_single_directory = options.is_single_directory,
+                .uses_rename = options.uses_rename};
   switch (options.workload) {
     case Workload::kSmall:
     case Workload::kRewrite:
@@ -160,7 +173,7 @@ WorkloadPlan plan_workload(const WorkloadOptions& options, const std::string& ro
   const uint32_t default_count = options.workload == Workload::kSteady ? kSteadyBurstCount : 1;
   for (uint32_t index = 1; index <= (options.burst_count > 0 ? options.burst_count : default_count);
        ++index) {
-    burst.path = fmt::format("{}/burst-{}", root_path, index);
+    burst.path = fmt::format("{}/burst-{}", case_path, index);
     burst.seed = mix_bits(plan.analyst_files.seed + index);
     plan.bursts.push_back(burst);
   }

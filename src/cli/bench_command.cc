@@ -57,6 +57,8 @@ Result<ExitCode> run_checkpoint(const GlobalOptions& global, const BenchOptions&
   }
   if (options.workload.workload == Workload::kRewrite && options.workload.burst_count > 1)
     return report_usage_error("--bursts does not apply to the workload 'rewrite'");
+  if (options.workload.workload == Workload::kShared && options.workload.uses_rename)
+    return report_usage_error("--rename does not apply to the workload 'shared'");
   if (options.has_analyst_host && options.host_count < 2)
     return report_usage_error("--analyst-host needs at least 2 --hosts");
   if (options.is_verify_only && (options.config_path.empty() || !bench_options.seed))
@@ -152,6 +154,8 @@ void add_bench_command(CommandLine& command_line) {
                      "A line for the clients' ridge.toml, such as 'immediate_above=\"1MiB\"'; repeatable");
   command.add_flag("--single-directory", options.workload.is_single_directory,
                    "Put all files of a burst in one directory");
+  command.add_flag("--rename", options.workload.uses_rename,
+                   "Write each whole file of a burst under a temporary name, and then rename it");
   add_parsed_option(command, "--record-size", options.workload.record_size, parse_size,
                     "Of the `shared` workload");
   command.add_option("--preload", options.workload.preloaded_file_count, "Files to store before the burst");

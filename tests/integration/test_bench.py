@@ -26,6 +26,8 @@ def make_arguments(directory: Path, workload: str, scale: float = 0.002) -> list
         ("large --tls --bursts 2", 8, 1.25, 2),
         ("small --tls --interface mount", 1000, 2, 1),
         ("large -N 2 --ec 2+1 --sync immediate", 8, 3, 3),
+        ("small --rename --interface mount", 1000, 2, 1),
+        ("rewrite --rename", 1000, None, 1),
         ("shared", 1, 1.25, 2),
         ("metadata --single-directory", 4000, 0, 1),
         ("rewrite --fault kill-storage --fault-delay 10ms", 1000, None, 1),

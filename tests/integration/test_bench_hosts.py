@@ -27,15 +27,17 @@ def test_hosts_agree_and_remove_their_files(start_cluster: Callable[..., Cluster
     assert {(result["file_count"], result["wrong_read_count"]) for result in results} == {(500, 0)}
     assert len({result["time_to_durable_s"] for result in results}) == 1
     assert cluster.run("ls", "ridge:/").stdout == b""
+    assert cluster.run("quota", "list", "--json").stdout == b""
 
     # The seed can be used again.
     results = run_coordinators(cluster, "--keep-files", "--analyst-host")
     assert results[-1]["process_count"] == 1
     assert cluster.run("ls", "ridge:/").stdout.split() == [b"bench-7"]
+    assert b"/bench-7" in cluster.run("quota", "list", "--json").stdout
 
     results = run_coordinators(cluster, "--verify-only")
     assert [result["wrong_read_count"] for result in results] == [0] * HOST_COUNT
-    directory = "ridge:/bench-7/burst-1"
+    directory = "ridge:/bench-7/projects/climate/user/case/burst-1"
     cluster.run("cp", f"{directory}/client-1/file-1", f"{directory}/client-0/file-0")
     results = run_coordinators(cluster, "--verify-only", exit_code=1)
     assert [result["wrong_read_count"] for result in results] == [1] * HOST_COUNT
