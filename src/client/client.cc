@@ -21,7 +21,7 @@ constexpr int kMaxGetAttemptCount = 8;
 // The memory of a prefetch's requests in flight.
 constexpr uint64_t kPrefetchOverheadBytes = 8 * kKiB;
 
-Result<OpenOptions> get_open_options(int flags) {
+Result<OpenOptions> get_open_options(int flags, const ShardCaller& caller) {
   const int access_mode = flags & O_ACCMODE;
   if (access_mode == O_ACCMODE) {
     return make_error(ErrorCode::kInvalidArgument, "flags {:#o} have no valid access mode", flags);
@@ -30,7 +30,8 @@ Result<OpenOptions> get_open_options(int flags) {
   const bool is_writing = access_mode != O_RDONLY || (flags & O_TRUNC) != 0;
   return OpenOptions{.access = (is_reading ? kReadAccess : 0) | (is_writing ? kWriteAccess : 0),
                      .should_keep_open = true,
-                     .chunk_limit = is_reading && (flags & O_TRUNC) == 0 ? kOpenChunkLimit : 0};
+                     .chunk_limit = is_reading && (flags & O_TRUNC) == 0 ? kOpenChunkLimit : 0,
+                     .should_lease_whole_file = is_writing && caller.uses_range_leases()};
 }
 
 Status require_layout(const InodeReply& reply) {
@@ -76,7 +77,7 @@ class Client::Implementation {
   Task<Result<std::unique_ptr<OpenFile::Handle>>> open_link(const Credentials& credentials, int flags,
                                                             uint32_t mode, Link link,
                                                             InodeId reserved_id = {}) {
-    RIDGE_CO_ASSIGN(const OpenOptions options, get_open_options(flags));
+    RIDGE_CO_ASSIGN(const OpenOptions options, get_open_options(flags, context.caller));
     const CreateMode create_mode = (flags & O_EXCL) != 0 ? CreateMode::kExclusive : CreateMode::kOpenExisting;
     auto request = (flags & O_CREAT) == 0
                        ? context.names.lookup(credentials, link.directory_id, std::move(link.name), options)
@@ -233,7 +234,7 @@ Task<Result<Link>> Client::resolve_link(Credentials credentials, std::string pat
 }
 
 Task<Result<OpenFile>> Client::open_file(Credentials credentials, InodeId inode_id, int flags) {
-  RIDGE_CO_ASSIGN(const OpenOptions options, get_open_options(flags));
+  RIDGE_CO_ASSIGN(const OpenOptions options, get_open_options(flags, get_shard_caller()));
   // Without buffered writes to order it after, the truncation is part of the open's request.
   if ((flags & O_TRUNC) != 0 && implementation_->find_writer(inode_id) == nullptr) {
     Result<InodeReply> reply =
@@ -268,6 +269,24 @@ Task<Result<OpenFile>> Client::open_file(Credentials credentials, std::string pa
                                    credentials, path, open_link));
   handle->path = std::move(path);
   co_return OpenFile(std::move(handle));
+}
+
+Task<Result<InodeReply>> Client::look_up_and_open(Credentials credentials, Link link, int access_mode,
+                                                  std::optional<OpenFile>& file) {
+  RIDGE_CO_ASSIGN(OpenOptions options, get_open_options(access_mode, get_shard_caller()));
+  options.is_optional = true;
+  RIDGE_CO_ASSIGN(InodeReply reply, co_await get_namespace().lookup_entry(credentials, link.directory_id,
+                                                                          std::move(link.name), options));
+  if (reply.is_remote && reply.attributes.type == FileType::kRegular) {
+    RIDGE_CO_ASSIGN(reply,
+                    co_await get_namespace().get_inode(credentials, reply.attributes.inode_id, options));
+  }
+  if (!reply.layout) co_return reply;
+  InodeReply entry{.attributes = reply.attributes};
+  RIDGE_CO_ASSIGN(auto handle,
+                  co_await implementation_->create_handle(credentials, options, false, std::move(reply)));
+  file.emplace(std::move(handle));
+  co_return entry;
 }
 
 Task<Result<OpenFile>> Client::create_unnamed_file(Credentials credentials, Link link, PutOptions options) {
@@ -306,13 +325,13 @@ std::optional<OpenFile> Client::defer_create(const Credentials& credentials, con
                    .layout = make_file_layout(*directory->policy)};
   context.caller.add_open_reference(*inode_id);
   auto handle = std::make_unique<OpenFile::Handle>(context, credentials, kWriteAccess, std::move(reply));
-  handle->writer->defer_create({.header = {credentials},
-                                .directory_id = link.directory_id,
-                                .name = link.name,
-                                .mode = mode,
-                                .open = {.access = kWriteAccess, .should_keep_open = true},
-                                .reserved_id = *inode_id,
-                                .should_lease_whole_file = true});
+  handle->writer->defer_create(
+      {.header = {credentials},
+       .directory_id = link.directory_id,
+       .name = link.name,
+       .mode = mode,
+       .open = {.access = kWriteAccess, .should_keep_open = true, .should_lease_whole_file = true},
+       .reserved_id = *inode_id});
   return OpenFile(std::move(handle));
 }
 

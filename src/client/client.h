@@ -72,6 +72,10 @@ class Client {
                                    InodeId reserved_id = {});
   Task<Result<OpenFile>> open_file(Credentials credentials, std::string path, int flags,
                                    uint32_t mode = 0644);
+  // NamespaceClient::lookup_entry() that also sets `file`, if the name is a regular file that permits
+  // `access_mode`.
+  Task<Result<InodeReply>> look_up_and_open(Credentials credentials, Link link, int access_mode,
+                                            std::optional<OpenFile>& file);
   // Starts a streaming put of unknown size: a readable and writable file that OpenFile::publish() names
   // atomically, and that disappears if it is not published.
   Task<Result<OpenFile>> create_unnamed_file(Credentials credentials, Link link, PutOptions options = {});

@@ -81,7 +81,7 @@ Task<Result<InodeReply>> FileWriter::open_by_name() {
   RIDGE_RECORD_BRANCH("deferred create became an open");
   CreateRequest request = *deferred_create_;
   request.reserved_id = {};
-  request.should_lease_whole_file = false;  // The mount knows the file by its reserved id.
+  request.open.should_lease_whole_file = false;  // The mount knows the file by its reserved id.
   request.create_mode =
       RIDGE_IS_BUG_PLANTED("late-create-replaces-file") ? CreateMode::kReplace : CreateMode::kOpenExisting;
   RIDGE_CO_ASSIGN(InodeReply reply, co_await context_.names.create(std::move(request), /*is_deferred=*/true));

@@ -41,6 +41,7 @@ OpenFile::Handle::Handle(ClientContext& client_context, const Credentials& crede
       writer(FileWriter::attach_file(context, reply.attributes, *reply.layout)),
       caller(writer->add_caller(credentials, (access & kReadAccess) != 0 && (access & kWriteAccess) != 0)),
       quota_probe_size(reply.is_at_quota ? reply.attributes.size + kMinQuotaRoomBytes : 0),
+      open_lease{reply.whole_file_open_number, reply.lease_incarnation, reply.is_created},
       reader(context, credentials, std::move(reply)) {
   // The writer holds its own reference.
   context.names.release_file(writer->get_committed_attributes().inode_id);
@@ -100,6 +101,8 @@ OpenFile::~OpenFile() = default;
 InodeId OpenFile::get_inode_id() const { return handle_->writer->get_committed_attributes().inode_id; }
 
 bool OpenFile::is_writable() const { return (handle_->access & kWriteAccess) != 0; }
+
+OpenLease OpenFile::get_open_lease() const { return handle_->open_lease; }
 
 Attributes OpenFile::get_committed_attributes() const { return handle_->writer->get_committed_attributes(); }
 

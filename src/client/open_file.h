@@ -21,6 +21,13 @@ inline constexpr Duration kAppendPartTimeout = 2s;
 // Stands for the incarnation of the range lease that a deferred create will get.
 inline constexpr uint64_t kDeferredCreateIncarnation = UINT64_MAX;
 
+// The range lease on the whole file that came with an open.
+struct OpenLease {
+  uint64_t open_number = 0;  // Zero if there is none.
+  uint64_t incarnation = 0;
+  bool is_new_file = false;
+};
+
 // These return kTooLarge past kMaxFileSize and kMaxAppendSize.
 Status check_file_range(uint64_t offset, uint64_t size);
 Status check_append_size(uint64_t size);
@@ -60,6 +67,7 @@ class OpenFile {
 
   InodeId get_inode_id() const;
   bool is_writable() const;
+  OpenLease get_open_lease() const;
   // Returns the newest attributes that the client has seen, with buffered writes applied. Sends nothing.
   Attributes get_cached_attributes() const;
   // The same without buffered writes, so that the size belongs to the generation.

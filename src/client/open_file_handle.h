@@ -34,6 +34,7 @@ class OpenFile::Handle {
   FileWriter::Caller caller;
   // If the file was at its quota at the open, the size that shows that there is room again. Otherwise zero.
   const uint64_t quota_probe_size;
+  const OpenLease open_lease;
   FileReader reader;
   std::string path;  // Empty unless the file was opened by its path.
   bool is_truncating = false;

@@ -1,5 +1,7 @@
 #include "fuse/system_call.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/hash/hash.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
@@ -13,6 +15,7 @@
 #include <atomic>
 #include <filesystem>
 #include <fstream>
+#include <span>
 #include <sstream>
 
 #include "fuse/proc_inspector.h"
@@ -33,6 +36,8 @@ constexpr int kIdlePollCount = 2;
 constexpr int kImmediatePollCount = 8;
 constexpr int kCpuTimePollCount = 16;
 constexpr int kMaxPollCount = 20'000;
+// Well below the default limit of 1,024 descriptors. Each holds a page of kernel memory.
+constexpr size_t kMaxCachedDescriptorCount = 256;
 // The last four are open, creat and openat of 32-bit x86 and Arm programs.
 constexpr std::array<int64_t, 7> kCallsWithUnknownFlags = {
     kNoSystemCall, SYS_openat2, SYS_io_uring_enter, 5, 8, 295, 322};
@@ -70,6 +75,34 @@ std::optional<uint64_t> find_cpu_time_if_runnable(pid_t thread_id) {
   return has_thread_state(thread_id, 'R') ? find_cpu_time(thread_id) : std::nullopt;
 }
 
+// The kernel checks the privilege at each read. A descriptor refers to its thread, not to the id, so a read
+// fails once the thread has ended.
+bool read_system_call_file(pid_t thread_id, std::span<char> text) {
+  thread_local absl::flat_hash_map<pid_t, UniqueDescriptor> files;
+  const auto read_file = [text](const UniqueDescriptor& file) {
+    return ::pread(file.get(), text.data(), text.size(), 0) > 0;
+  };
+  if (const auto entry = files.find(thread_id); entry != files.end()) {
+    if (read_file(entry->second)) return true;
+    files.erase(entry);
+  }
+  UniqueDescriptor file(::open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_valid() || !read_file(file)) return false;
+  if (files.size() >= kMaxCachedDescriptorCount) files.clear();
+  files.emplace(thread_id, std::move(file));
+  return true;
+}
+
+// Returns nullopt unless `call` is open(2), openat(2) or creat(2).
+std::optional<int> find_open_flags(const SystemCall& call) {
+  if (call.number == SYS_openat) return static_cast<int>(call.arguments[2]);
+#ifdef SYS_open
+  if (call.number == SYS_open) return static_cast<int>(call.arguments[1]);
+  if (call.number == SYS_creat) return O_WRONLY | O_CREAT | O_TRUNC;
+#endif
+  return std::nullopt;
+}
+
 }  // namespace
 
 dev_t read_device_id(const std::string& path) {
@@ -82,17 +115,17 @@ dev_t read_device_id(const std::string& path) {
 Task<SystemCall> read_system_call(pid_t thread_id, Duration max_cpu_time) {
   SystemCall call;
   std::optional<uint64_t> start_cpu_time_ns;
-  const UniqueDescriptor file(
-      ::open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
   for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
     std::array<char, 256> text{};
-    if (::pread(file.get(), text.data(), text.size() - 1, 0) <= 0) break;
+    if (!read_system_call_file(thread_id, std::span(text).first(text.size() - 1))) break;
     if (!std::string_view(text.data()).starts_with("running")) {
       char* next_field = nullptr;
       call.number = std::strtoll(text.data(), &next_field, 10);
       for (uint64_t& argument : call.arguments) argument = std::strtoull(next_field, &next_field, 16);
+      call.stack_pointer = std::strtoull(next_field, &next_field, 16);
+      call.program_counter = std::strtoull(next_field, nullptr, 16);
       // A worker of io_uring has no stack pointer, and the other registers of the thread that started it.
-      if (std::strtoull(next_field, nullptr, 16) == 0) call = {SYS_io_uring_enter};
+      if (call.stack_pointer == 0) call = {SYS_io_uring_enter};
       break;
     }
     if (poll_count < kImmediatePollCount) continue;
@@ -192,13 +225,19 @@ Task<bool> ProcInspector::is_lookup_retried(pid_t thread_id) {
   co_return number == SYS_openat || number == SYS_statx || number == SYS_newfstatat || number == SYS_chdir;
 }
 
+Task<std::optional<OpenCall>> ProcInspector::inspect_open_call(pid_t thread_id) {
+  const SystemCall call = co_await read_system_call(thread_id);
+  const std::optional<int> flags = find_open_flags(call);
+  if (!flags) co_return std::nullopt;
+  co_return OpenCall{*flags,
+                     absl::HashOf(call.number, call.arguments, call.stack_pointer, call.program_counter)};
+}
+
 Task<CreateCall> ProcInspector::inspect_create_call(pid_t thread_id) {
   const SystemCall call = co_await read_system_call(thread_id);
-  const auto flags = static_cast<int>(call.arguments[2]);
-  if (call.number == SYS_openat && (flags & O_CREAT) != 0) co_return {.open_flags = flags};
+  if (const std::optional<int> flags = find_open_flags(call); flags && (*flags & O_CREAT) != 0)
+    co_return {.open_flags = flags};
 #ifdef SYS_open
-  if (call.number == SYS_open) co_return {.open_flags = static_cast<int>(call.arguments[1]) | O_CREAT};
-  if (call.number == SYS_creat) co_return {.open_flags = O_WRONLY | O_CREAT | O_TRUNC};
   if (call.number == SYS_mknod) co_return {.is_mknod = true};
 #endif
   co_return {.is_mknod = call.number == SYS_mknodat,

@@ -21,6 +21,8 @@ inline constexpr int64_t kNoSystemCall = -1;
 struct SystemCall {
   int64_t number = kNoSystemCall;  // Also if the mount may not inspect the thread.
   std::array<uint64_t, 6> arguments{};
+  uint64_t stack_pointer = 0;
+  uint64_t program_counter = 0;
   bool is_running = false;  // It has used `max_cpu_time`, so it waits for no reply.
 };
 // A worker of io_uring has the number of io_uring_enter(2), and no arguments.

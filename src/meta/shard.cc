@@ -90,6 +90,7 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
                                                             const RequestHeader& header, InodeId subject_id,
                                                             bool is_mutation, RequestBody<std::string> body,
                                                             ReplyBarrier* barrier) {
+  release_range_leases(identity, header);
   if (!admission_status_) co_return admission_status_.error();
   Caller caller = make_caller(identity, header.credentials);
   Status precondition;
@@ -170,6 +171,14 @@ Task<Result<std::string>> Shard::run_encoded_mutation(const Identity& identity, 
   const auto keep_result = [&](RequestContext& context) { return result = body(context); };
   auto stored = co_await run_encoded(identity, header, subject_id, true, keep_result, barrier);
   co_return stored ? std::move(*stored) : std::move(result);
+}
+
+void Shard::release_range_leases(const Identity& identity, const RequestHeader& header) {
+  if (header.range_releases.empty()) return;
+  const SessionTable::Session* session = sessions_->find_active(header.session_id);
+  if (session == nullptr || session->key_id != identity.key_id) return;
+  for (const RangeRelease& release : header.range_releases)
+    leases_.get_ranges().remove_writer(release.inode_id, header.session_id, release.open_number);
 }
 
 bool Shard::has_stored_result(const RequestHeader& header) {

@@ -96,6 +96,8 @@ class Shard {
   Task<Result<std::string>> run_encoded_mutation(const Identity& identity, const RequestHeader& header,
                                                  InodeId subject_id, RequestBody<std::string> body,
                                                  ReplyBarrier* barrier = nullptr);
+  // Applies `header.range_releases`. run_mutation() and run_read() call it.
+  void release_range_leases(const Identity& identity, const RequestHeader& header);
   // Returns kPermissionDenied if `caller` has a user key and may not search a directory above the inode.
   Task<Status> check_reachability(const Caller& caller, InodeId inode_id);
 

@@ -35,6 +35,7 @@ class ShardService final : public LeaderService {
     service_.add_handler(&shard_.get_leases(), &LeaseTable::renew_leases);
     service_.add_handler(this, &ShardService::handle_wait_for_invalidation);
     service_.add_handler(this, &ShardService::handle_lease_range);
+    service_.add_handler(this, &ShardService::handle_release_ranges);
     leaders_[shard_.get_id()] = this;
     tasks_.spawn(handle_deferred_reports());
   }
@@ -100,14 +101,13 @@ class ShardService final : public LeaderService {
     co_return EmptyReply{};
   }
 
+  Task<Result<EmptyReply>> handle_release_ranges(const Identity& identity, ReleaseRangesRequest request) {
+    shard_.release_range_leases(identity, request.header);
+    co_return EmptyReply{};
+  }
+
   Task<Result<LeaseRangeReply>> handle_lease_range(const Identity& identity, LeaseRangeRequest request) {
     const InodeId inode_id = request.inode_id;
-    if (request.action == RangeLeaseAction::kRelease) {
-      const SessionTable::Session* session = shard_.get_sessions().find_active(request.header.session_id);
-      if (session != nullptr && session->key_id == identity.key_id)
-        shard_.get_leases().get_ranges().remove_writer(inode_id, session->id, request.open_number);
-      co_return LeaseRangeReply{};
-    }
     const auto lease = [&](RequestContext& context) -> Result<LeaseRangeReply> {
       if (context.caller.is_user_key && context.caller.writable_inode_id != inode_id) {
         RIDGE_ASSIGN(const Inode inode, shard_.get_inodes().load_file(context.transaction, inode_id));

@@ -128,7 +128,6 @@ enum class RangeLeaseAction : uint8_t {
   kRead = 0,  // It only recalls. An open has an empty range.
   kWrite,     // Before a buffered write.
   kReclaim,   // The same in answer to a recall of kAllFiles, without waiting.
-  kRelease,   // The last writable handle is closed, and its writes are committed.
 };
 
 struct LeaseRangeReply {
@@ -148,9 +147,18 @@ struct LeaseRangeRequest {
 
   RequestHeader header;
   InodeId inode_id{};
-  uint64_t open_number = 0;  // Rises with each first writable handle, so a late release has no effect.
+  uint64_t open_number = 0;  // Higher than that of each earlier RangeRelease.
   RangeLeaseAction action = RangeLeaseAction::kRead;
   ByteRange range;
+};
+
+// Carries RequestHeader::range_releases if no other request follows in time. Safe to retry.
+struct ReleaseRangesRequest {
+  static constexpr MethodId kMethod = 441;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
 };
 
 struct LeaseNameSetReply {

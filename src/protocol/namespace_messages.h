@@ -37,6 +37,12 @@ struct OpenOptions {
   bool should_reserve_name = false;
   // With `should_keep_open`, the number of ReportCloseRequests that the session has sent before.
   uint64_t close_report_count = 0;
+  // With `should_keep_open` and kWriteAccess, also acts as a LeaseRangeRequest with an empty range.
+  bool should_lease_whole_file = false;
+  uint64_t open_number = 0;  // That of the LeaseRangeRequest.
+  // In a read, ignores the other options unless the inode is a regular file that permits `access`. The reply
+  // then has no layout.
+  bool is_optional = false;
 };
 
 // A tree with less room than this counts as being at its quota.
@@ -61,10 +67,11 @@ struct InodeReply {
   // For a user key that opens the file for writing. With it, later changes of permissions do not refuse its
   // saves.
   uint64_t open_capability = 0;
-  uint64_t lookup_capability = 0;     // The same for an open with read access, and its reads.
-  uint64_t reference_capability = 0;  // For a user key's SessionReport.
-  uint64_t lease_incarnation = 0;     // After CreateRequest::should_lease_whole_file, as in LeaseRangeReply.
-  bool is_at_quota = false;           // For an open with write access. It is an estimate.
+  uint64_t lookup_capability = 0;       // The same for an open with read access, and its reads.
+  uint64_t reference_capability = 0;    // For a user key's SessionReport.
+  uint64_t lease_incarnation = 0;       // After OpenOptions::should_lease_whole_file, as in LeaseRangeReply.
+  bool is_at_quota = false;             // For an open with write access. It is an estimate.
+  uint64_t whole_file_open_number = 0;  // OpenOptions::open_number, if the session got the whole file.
 };
 
 // A read.
@@ -142,8 +149,6 @@ struct CreateRequest {
   InodeId reserved_id{};
   // If it names a shard, a new directory is placed there.
   ShardId directory_shard_id{};
-  // The session gets a range lease on all of a new file that it keeps open (LeaseRangeRequest).
-  bool should_lease_whole_file = false;
 };
 
 // A mutation: unlink(2), or rmdir(2) if `is_directory`.

@@ -87,6 +87,12 @@ struct ReleasedLease {
   bool is_open = false;  // The client has the file open.
 };
 
+// The session has closed its last writable handle of the file, and committed the leased writes.
+struct RangeRelease {
+  InodeId inode_id{};
+  uint64_t open_number = 0;  // It has no effect on the leases of a request with a higher number.
+};
+
 // A request carries it in a member named `header`. ShardCaller fills the members about the session.
 //
 // A shard stores the result of a mutation, success or error, until the client acknowledges it, and returns
@@ -118,6 +124,8 @@ struct RequestHeader {
   // Those of the InodeReply that opened the file that the request names, or zero.
   uint64_t open_capability = 0;
   uint64_t lookup_capability = 0;
+  // They concern any files of the shard, and take effect even if the request fails.
+  std::vector<RangeRelease> range_releases;
 };
 
 // Returns the present value for RequestHeader::issue_time_s.

@@ -76,6 +76,11 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
     co_return {};
   }
   context.page_cache.get_forced_sizes().record_thread_request(inode_id, thread_id);
+  if (const std::optional<Attributes> opened = co_await find_opened_attributes(request, inode_id)) {
+    co_await context.page_cache.prepare_attribute_reply(*opened);
+    reply_with_attributes(request, *opened);
+    co_return {};
+  }
   if (is_inode_locked) context.page_cache.get_forced_sizes().record_locked_request(inode_id);
   const bool is_refresh = context.refresher.is_refresh_thread(thread_id);
   RIDGE_CO_ASSIGN(const Attributes attributes,
@@ -196,6 +201,13 @@ void reply_with_xattr_bytes(Request& request, std::string_view bytes, size_t cap
 
 Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string name, size_t capacity) {
   request.mark_as_repeatable();
+  if (name == kRequestCountsQuery) {
+    std::string text;
+    for (const auto& [method, count] : request.get_client().get_shard_caller().get_request_counts())
+      text += fmt::format("{} {}\n", method, count);
+    reply_with_xattr_bytes(request, text, capacity);
+    co_return {};
+  }
   if (name.starts_with(kQueryPrefix) || name == kLocationQuery) {
     std::string reply;
     RIDGE_CO_TRY(co_await request.run_until_interrupted(request.get_context().queries.answer_query(

@@ -12,6 +12,14 @@
 
 namespace ridge {
 
+// A call of open(2), openat(2) or creat(2).
+struct OpenCall {
+  bool operator==(const OpenCall&) const = default;
+
+  int flags = 0;
+  uint64_t register_hash = 0;  // Constant during the call. The thread's next call can have the same.
+};
+
 // A call that may create a regular file. No member is set for any other call.
 struct CreateCall {
   bool is_mknod = false;
@@ -68,6 +76,7 @@ class CallerInspector {
   virtual Task<bool> is_changing_directory(pid_t thread_id) = 0;
   // True if the call repeats its path lookup once after ESTALE.
   virtual Task<bool> is_lookup_retried(pid_t thread_id) = 0;
+  virtual Task<std::optional<OpenCall>> inspect_open_call(pid_t /*thread_id*/) { co_return std::nullopt; }
   virtual Task<CreateCall> inspect_create_call(pid_t thread_id) = 0;
   virtual Task<TruncationCall> inspect_truncation_call(pid_t thread_id) = 0;
   // Returns the kernel's cached size of the file that the thread reads with sendfile(2) or splice(2). Returns

@@ -17,6 +17,7 @@
 #include "vfs/kernel_channel.h"
 #include "vfs/load_recorder.h"
 #include "vfs/lock_table.h"
+#include "vfs/lookup_opens.h"
 #include "vfs/page_cache.h"
 #include "vfs/pending_creates.h"
 #include "vfs/query_service.h"
@@ -108,6 +109,9 @@ struct MountContext {
   std::pair<pid_t, TimePoint> last_not_found_reply;
   std::map<ShardId, WriteBatchers> write_batchers;
   PendingCreates pending_creates;
+  LookupOpens lookup_opens;
+  // That of each thread's FUSE_CREATE, until the getattr that follows it.
+  BoundedCache<pid_t, std::weak_ptr<FileHandle>> created_handles;
   bool defers_creates = false;
   StreamDetector read_streams;
   HandleTable<FileHandle> files;

@@ -130,13 +130,18 @@ Task<Status> handle_lookup(Request& request, Link link) {
     reply_with_hidden_directory(request);
     co_return {};
   }
+  context.lookup_opens.remove_open(request.get_thread_id());
   const TimePoint* stale_error_time = context.stale_error_times.find(request.get_thread_id());
   if (stale_error_time != nullptr && get_time() - *stale_error_time < kRetryTime) {
     co_return co_await handle_repeated_lookup(request, std::move(link));
   }
   const Credentials credentials = request.get_credentials();
-  Result<InodeReply> reply =
-      co_await request.get_context().prefetcher.lookup_entry({credentials, is_reading_files(request)}, link);
+  Result<InodeReply> reply;
+  if (const std::optional<OpenCall> call = co_await find_opening_call(request)) {
+    reply = co_await look_up_for_open(request, link, *call);
+  } else {
+    reply = co_await context.prefetcher.lookup_entry({credentials, is_reading_files(request)}, link);
+  }
   // The kernel checks permissions with the attributes of any reply, so they must be current.
   if (reply && reply->is_remote)
     reply = co_await request.get_namespace().get_inode(credentials, reply->attributes.inode_id);

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include "vfs/mount_path.h"
@@ -10,8 +11,7 @@ namespace {
 constexpr int kExecuteFlag = 0x20;
 
 PendingCreates::Caller identify_caller(const Request& request) {
-  const Credentials credentials = request.get_credentials();
-  return {request.get_thread_id(), credentials.user_id, credentials.group_id};
+  return {request.get_thread_id(), request.get_user_id(), request.get_group_id()};
 }
 
 struct ContentLease {
@@ -99,6 +99,42 @@ Task<Status> open_created_file(Request& request, PendingCreates::Create& create,
   co_return {};
 }
 
+struct LeasedFile {
+  OpenFile file;
+  ContentLease lease;
+};
+
+// Returns nullopt unless the lookup of the caller's present open(2) has opened the file.
+Task<Result<std::optional<LeasedFile>>> take_looked_up_file(Request& request, InodeId inode_id,
+                                                            const FileInfo& info) {
+  MountContext& context = request.get_context();
+  std::optional<LookupOpens::Open> open = context.lookup_opens.take_open(identify_caller(request), inode_id);
+  if (!open || ((open->call.flags ^ info.flags) & (O_ACCMODE | kExecuteFlag)) != 0 ||
+      co_await context.inspector.inspect_open_call(request.get_thread_id()) != open->call)
+    co_return std::nullopt;
+  RIDGE_CO_ASSIGN(const ContentLease lease,
+                  co_await lease_contents(request, open->file, info, open->recall_count));
+  if (!lease.has_changed) co_return LeasedFile{std::move(open->file), lease};
+  // The shard has checked an earlier mode.
+  context.page_cache.remove_file(inode_id, open->file.is_writable());
+  co_return std::nullopt;
+}
+
+Task<Result<LeasedFile>> open_inode(Request& request, InodeId inode_id, const FileInfo& info) {
+  RIDGE_CO_ASSIGN(std::optional<LeasedFile> looked_up, co_await take_looked_up_file(request, inode_id, info));
+  if (looked_up) co_return std::move(*looked_up);
+  Credentials credentials = request.get_credentials();
+  if ((info.flags & kExecuteFlag) != 0) {
+    RIDGE_CO_TRY(
+        co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kExecuteAccess}));
+    credentials.is_prechecked = true;
+  }
+  const uint64_t recall_count = request.get_context().page_cache.get_recall_count();
+  RIDGE_CO_ASSIGN(OpenFile file, co_await request.get_client().open_file(credentials, inode_id, info.flags));
+  RIDGE_CO_ASSIGN(const ContentLease lease, co_await lease_contents(request, file, info, recall_count));
+  co_return LeasedFile{std::move(file), lease};
+}
+
 Task<Status> handle_open(Request& request, InodeId inode_id, FileInfo info) {
   if (request.get_context().refresher.is_refresh_thread(request.get_thread_id())) {
     info.handle_id = kNoHandleId;
@@ -114,17 +150,10 @@ Task<Status> handle_open(Request& request, InodeId inode_id, FileInfo info) {
     co_return co_await open_created_file(request, *create, info);
   }
   request.mark_as_repeatable();
-  Credentials credentials = request.get_credentials();
-  if ((info.flags & kExecuteFlag) != 0) {
-    RIDGE_CO_TRY(
-        co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kExecuteAccess}));
-    credentials.is_prechecked = true;
-  }
   MountContext& context = request.get_context();
   co_await context.refresher.cache_directory();
-  const uint64_t recall_count = context.page_cache.get_recall_count();
-  RIDGE_CO_ASSIGN(OpenFile file, co_await request.get_client().open_file(credentials, inode_id, info.flags));
-  RIDGE_CO_ASSIGN(ContentLease lease, co_await lease_contents(request, file, info, recall_count));
+  RIDGE_CO_ASSIGN(LeasedFile leased_file, co_await open_inode(request, inode_id, info));
+  auto& [file, lease] = leased_file;
   // The kernel has the size, mode and owner of a lookup before the open.
   lease.has_changed |= context.refresher.has_reported_other_permissions(file.get_cached_attributes());
   if (lease.has_changed ||
@@ -200,6 +229,8 @@ Task<Status> handle_create(Request& request, Link link, mode_t mode, FileInfo in
   expect_save(request, info.handle_id, batchers.saves, batchers.creates);
   context.pending_creates.record_handle(directory_id, request.get_thread_id(),
                                         context.files.get(info.handle_id));
+  if (!lease.has_changed)
+    context.created_handles.insert(request.get_thread_id(), context.files.get(info.handle_id));
   finish_open(context, info.handle_id, reply_to_create(request, attributes, info), lease.has_changed);
   co_return {};
 }
@@ -209,9 +240,70 @@ Task<Result<OpenFile>> create_in_batch(StepBatcher& batcher, pid_t thread_id, Ta
   co_return co_await create;
 }
 
+// Returns null unless the thread's last FUSE_CREATE has opened the inode, and no getattr has followed.
+std::shared_ptr<FileHandle> take_created_handle(MountContext& context, pid_t thread_id, InodeId inode_id) {
+  const std::weak_ptr<FileHandle>* entry = context.created_handles.find(thread_id);
+  if (entry == nullptr) return nullptr;
+  const std::shared_ptr<FileHandle> handle = entry->lock();
+  context.created_handles.erase(thread_id);
+  return handle && handle->file.get_inode_id() == inode_id ? handle : nullptr;
+}
+
 Task<Result<OpenFile>> return_file(OpenFile file) { co_return file; }
 
 }  // namespace
+
+Task<std::optional<OpenCall>> find_opening_call(Request& request) {
+  // A leased file is opened for reading without a request, and the lookup of an open takes no leases.
+  if (request.get_namespace().get_leases().is_enabled()) co_return std::nullopt;
+  const std::optional<OpenCall> call =
+      co_await request.get_inspector().inspect_open_call(request.get_thread_id());
+  const bool may_open_file =
+      call && (call->flags & (O_PATH | O_DIRECTORY | O_EXCL)) == 0 && (call->flags & O_ACCMODE) != O_ACCMODE;
+  co_return may_open_file ? call : std::nullopt;
+}
+
+Task<Result<InodeReply>> look_up_for_open(Request& request, Link link, OpenCall call) {
+  MountContext& context = request.get_context();
+  const uint64_t recall_count = context.page_cache.get_recall_count();
+  std::optional<OpenFile> file;
+  Result<InodeReply> reply = co_await context.client.look_up_and_open(
+      request.get_credentials(), std::move(link), call.flags & O_ACCMODE, file);
+  // After an interruption the thread may be in its next call.
+  if (file && !request.has_replied())
+    context.lookup_opens.add_open(identify_caller(request), call, recall_count, std::move(*file));
+  co_return reply;
+}
+
+Task<std::optional<Attributes>> find_opened_attributes(Request& request, InodeId inode_id) {
+  MountContext& context = request.get_context();
+  const PendingCreates::Caller caller = identify_caller(request);
+  const std::shared_ptr<FileHandle> created_handle = take_created_handle(context, caller.thread_id, inode_id);
+  if (!created_handle && context.lookup_opens.find_open(caller, inode_id) == nullptr &&
+      context.pending_creates.find_create(inode_id, caller) == nullptr)
+    co_return std::nullopt;
+  const std::optional<OpenCall> call = co_await context.inspector.inspect_open_call(caller.thread_id);
+  if (!call) co_return std::nullopt;
+  co_await context.refresher.wait_for_repeated_refresh(inode_id);
+  const LookupOpens::Open* open = context.lookup_opens.find_open(caller, inode_id);
+  const PendingCreates::Create* create = context.pending_creates.find_create(inode_id, caller);
+  std::optional<Attributes> attributes;
+  if (open != nullptr && open->call == *call) {
+    attributes = open->file.get_cached_attributes();
+  } else if (created_handle && (call->flags & O_CREAT) != 0) {
+    attributes = created_handle->file.get_cached_attributes();
+  } else if (create != nullptr && create->flags == call->flags && create->file && *create->file &&
+             !context.page_cache.is_open(inode_id)) {
+    // The kernel may have only the placeholder attributes of a reserved id.
+    co_return (*create->file)->get_cached_attributes();
+  }
+  // These are older than the request, so the kernel would apply them over those of a newer reply.
+  if (!attributes || context.refresher.has_reported_other_permissions(*attributes) ||
+      (context.page_cache.is_open(inode_id) &&
+       context.refresher.find_reported_size(inode_id) != attributes->size))
+    co_return std::nullopt;
+  co_return attributes;
+}
 
 Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::optional<int> flags) {
   RIDGE_CO_TRY(co_await wait_for_mount_path(request));

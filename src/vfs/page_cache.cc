@@ -56,7 +56,8 @@ Task<Result<bool>> PageCache::add_file(const OpenFile& file, uint64_t recall_cou
                              : client_.find_deferred_attributes(inode_id) ? WriteAccess::kDeferredCreate
                                                                           : WriteAccess::kWrite;
   RIDGE_CO_ASSIGN(const bool has_changed,
-                  co_await leases_.add_file(file.get_cached_attributes(), recall_count_before_open, access));
+                  co_await leases_.add_file(file.get_cached_attributes(), recall_count_before_open, access,
+                                            file.get_open_lease()));
   std::shared_ptr<File>& state = files_[inode_id];
   if (!state) state = std::make_shared<File>();
   ++state->handle_count;

@@ -46,6 +46,11 @@ std::shared_ptr<PendingCreates::Create> PendingCreates::find_running_create(Inod
                                                                                            : nullptr;
 }
 
+const PendingCreates::Create* PendingCreates::find_create(InodeId inode_id, Caller caller) const {
+  const auto entry = creates_.find({inode_id, caller});
+  return entry == creates_.end() ? nullptr : entry->second.get();
+}
+
 std::shared_ptr<PendingCreates::Create> PendingCreates::take_create(InodeId inode_id, Caller caller,
                                                                     int flags) {
   auto entry = creates_.extract({inode_id, caller});

@@ -51,6 +51,8 @@ class PendingCreates {
                   Task<Result<OpenFile>> task, WriteBatchers* batchers = nullptr);
   // Returns null unless the inode's create is still running.
   std::shared_ptr<Create> find_running_create(InodeId inode_id) const;
+  // Returns null unless `caller` has a create of the inode. The result is valid until the next suspension.
+  const Create* find_create(InodeId inode_id, Caller caller) const;
   // Returns null unless `caller` has a finished create that permits an open with `flags`.
   std::shared_ptr<Create> take_create(InodeId inode_id, Caller caller, int flags);
 

@@ -23,6 +23,9 @@ inline constexpr char kWaitQueryPrefix[] = "ridge.wait.";
 // WaitOutcome for the files below a directory that a walk has missed because of renames. The name continues
 // with the time since the start of that walk, a dot and a timeout, both in milliseconds.
 inline constexpr char kMovedFilesQueryPrefix[] = "ridge.wait-moved.";
+// Text instead of a QueryReply: a line for each method that the mount has called on shards, with its id and
+// the number of calls.
+inline constexpr char kRequestCountsQuery[] = "ridge.requests";
 // DirectoryLocation. The kernel requires no read permission for a name in the namespace "system".
 inline constexpr char kLocationQuery[] = "system.ridge.location";
 

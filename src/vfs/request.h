@@ -20,6 +20,7 @@ class Request final : private InterruptHandler {
   CallerInspector& get_inspector() const { return context_.inspector; }
   pid_t get_thread_id() const { return thread_id_; }
   uint32_t get_user_id() const { return user_id_; }
+  uint32_t get_group_id() const { return group_id_; }
   bool is_from_root() const { return user_id_ == 0; }
   // Returns the node that the request addresses. For a request on a name, that is the directory.
   NodeId get_node_id() const { return node_id_; }

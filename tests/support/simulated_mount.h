@@ -25,10 +25,13 @@ struct SimulatedMount final : ExternalCache {
     return client.flush_leased_writes(inode_id);
   }
 
-  Task<Status> open_file(Link link) {
+  // `delay` is the time between the reply to the lookup and the kernel's open.
+  Task<Status> open_file(Link link, Duration delay = {}, int flags = O_RDWR) {
     const uint64_t recall_count = leases.get_recall_count();
-    RIDGE_CO_ASSIGN(OpenFile handle, co_await client.open_file({}, std::move(link), O_RDWR));
-    RIDGE_CO_TRY(co_await leases.add_file(handle.get_cached_attributes(), recall_count, WriteAccess::kWrite));
+    RIDGE_CO_ASSIGN(OpenFile handle, co_await client.open_file({}, std::move(link), flags));
+    if (delay > Duration::zero()) co_await sleep_for(delay);
+    RIDGE_CO_TRY(co_await leases.add_file(handle.get_cached_attributes(), recall_count, WriteAccess::kWrite,
+                                          handle.get_open_lease()));
     file = std::move(handle);
     co_return {};
   }

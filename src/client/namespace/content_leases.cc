@@ -31,7 +31,7 @@ ContentLeases::ShardState& ContentLeases::get_shard(ShardId shard_id) {
 }
 
 Task<Result<bool>> ContentLeases::add_file(const Attributes& attributes, uint64_t recall_count_before_open,
-                                           WriteAccess access) {
+                                           WriteAccess access, OpenLease open_lease) {
   const InodeId inode_id = attributes.inode_id;
   const FileVersion version{attributes.data_generation, attributes.change_time};
   RIDGE_CO_TRY(co_await wait_until_valid(inode_id));
@@ -39,7 +39,8 @@ Task<Result<bool>> ContentLeases::add_file(const Attributes& attributes, uint64_
   if (!file) file = std::make_shared<File>(0, version);
   ++file->reference_count;
   const bool is_writable = access != WriteAccess::kNone;
-  if (is_writable) range_leases_.add_file(inode_id, access == WriteAccess::kDeferredCreate);
+  if (recall_count_ != recall_count_before_open) open_lease = {};
+  if (is_writable) range_leases_.add_file(inode_id, access == WriteAccess::kDeferredCreate, open_lease);
   absl::Cleanup remove_reference = [&] { remove_file(inode_id, is_writable); };
   if (is_writable) RIDGE_CO_TRY(co_await range_leases_.register_writer(inode_id));
   FileVersion current_version = version;

@@ -36,7 +36,7 @@ class ContentLeases final : private ContentRecallHandler {
   // Leases an open file until the matching remove_file(). `attributes` are those of the open. Returns true if
   // the file has changed since, in which case the cache is not told.
   Task<Result<bool>> add_file(const Attributes& attributes, uint64_t recall_count_before_open,
-                              WriteAccess access = WriteAccess::kNone);
+                              WriteAccess access = WriteAccess::kNone, OpenLease open_lease = {});
   // The leases of a writable handle last until its leased writes are flushed.
   void remove_file(InodeId inode_id, bool is_writable = false);
 

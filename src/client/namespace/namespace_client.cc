@@ -39,7 +39,8 @@ ShardCaller::PendingOpen NamespaceClient::begin_open(ShardId shard_id, const Ope
 }
 
 void NamespaceClient::finish_open(const Result<InodeReply>& reply, const OpenOptions& open) {
-  if (open.should_keep_open && reply && !reply->is_remote && reply->attributes.type == FileType::kRegular) {
+  if (open.should_keep_open && reply && !reply->is_remote && reply->attributes.type == FileType::kRegular &&
+      (!open.is_optional || reply->layout)) {
     caller_.add_open_reference(reply->attributes.inode_id);
     caller_.record_capabilities(*reply);
   }

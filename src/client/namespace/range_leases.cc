@@ -5,6 +5,11 @@
 #include "base/simulation_hooks.h"
 
 namespace ridge {
+namespace {
+
+constexpr size_t kMaxEndedLeaseCount = 8192;
+
+}  // namespace
 
 std::shared_ptr<RangeLeases::File> RangeLeases::find_file(InodeId inode_id) const {
   const auto entry = files_.find(inode_id);
@@ -37,12 +42,18 @@ Task<Result<uint64_t>> RangeLeases::lease_range(InodeId inode_id, File& file, Ra
   co_return reply.incarnation;
 }
 
-void RangeLeases::add_file(InodeId inode_id, bool is_create_deferred) {
+void RangeLeases::add_file(InodeId inode_id, bool is_create_deferred, OpenLease lease) {
   std::shared_ptr<File>& file = files_[inode_id];
   if (!file) {
-    file = std::make_shared<File>(++open_count_);
+    file = std::make_shared<File>(caller_.take_open_number());
     file->has_whole_file = is_create_deferred;
     if (is_create_deferred) file->incarnation = kDeferredCreateIncarnation;
+    if (is_valid(inode_id, lease)) {
+      RIDGE_RECORD_BRANCH("range lease came with the open");
+      file->has_whole_file = true;
+      file->has_current_size = lease.is_new_file;
+      file->incarnation = lease.incarnation;
+    }
   }
   ++file->reference_count;
 }
@@ -51,12 +62,25 @@ void RangeLeases::remove_file(InodeId inode_id) {
   File& file = *files_.at(inode_id);
   if (--file.reference_count > 0) return;
   file.invalidate_leases();
-  releases_.spawn(send_release(inode_id, files_.extract(inode_id).mapped()));
+  files_.erase(inode_id);
+  caller_.queue_range_release({inode_id, end_open_leases(inode_id)});
 }
 
-// After a failure the leases end with a recall, or with the file's entry in the shard's OpenTable.
-Task<> RangeLeases::send_release(InodeId inode_id, std::shared_ptr<File> file) {
-  std::ignore = co_await send_request(inode_id, *file, RangeLeaseAction::kRelease, {});
+uint64_t RangeLeases::end_open_leases(InodeId inode_id) {
+  const uint64_t open_number = caller_.take_open_number();
+  if (min_open_numbers_.size() >= kMaxEndedLeaseCount) {
+    min_open_numbers_.clear();
+    min_open_number_ = open_number;
+  }
+  return min_open_numbers_[inode_id] = open_number;
+}
+
+bool RangeLeases::is_valid(InodeId inode_id, const OpenLease& lease) const {
+  if (lease.open_number < min_open_number_) return false;
+  const auto entry = min_open_numbers_.find(inode_id);
+  if (entry == min_open_numbers_.end() || lease.open_number >= entry->second) return true;
+  RIDGE_RECORD_BRANCH("range lease ended during its open");
+  return RIDGE_IS_BUG_PLANTED("open-keeps-recalled-range-lease");
 }
 
 Task<Status> RangeLeases::wait_for_other_writes(InodeId inode_id, ByteRange range) {
@@ -149,6 +173,7 @@ void RangeLeases::invalidate_leases(InodeId inode_id) {
 }
 
 Task<> RangeLeases::handle_recall(InodeId inode_id) {
+  end_open_leases(inode_id);
   // The lease stays in use meanwhile, so the calls that precede the answer wait for no other mount.
   if (const std::shared_ptr<File> file = find_file(inode_id); file && file->has_leased_append) {
     co_await buffers_.run_between_appends(inode_id, [file] { file->invalidate_leases(); });

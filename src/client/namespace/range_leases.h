@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <functional>
 #include <memory>
@@ -31,13 +32,17 @@ class RangeLeases {
  public:
   // `get_expiry_time` returns the end of a file's content lease.
   RangeLeases(ShardCaller& caller, WriteBuffers& buffers, std::function<TimePoint(InodeId)> get_expiry_time)
-      : caller_(caller), buffers_(buffers), get_expiry_time_(std::move(get_expiry_time)) {}
+      : caller_(caller), buffers_(buffers), get_expiry_time_(std::move(get_expiry_time)) {
+    caller_.enable_range_leases();
+  }
 
-  // For each writable handle. A deferred create leases its file itself.
-  void add_file(InodeId inode_id, bool is_create_deferred);
+  // For each writable handle. A deferred create leases its file itself. `lease` is that of the handle, unless
+  // kAllFiles was recalled since its open began.
+  void add_file(InodeId inode_id, bool is_create_deferred, OpenLease lease);
   // The handle's leased writes have been flushed.
   void remove_file(InodeId inode_id);
-  // Call it at the open. The only writer of a file then needs no request for its writes.
+  // Call it at the open. The only writer of a file then needs no request for its writes. It sends nothing if
+  // the open's lease is still valid.
   Task<Status> register_writer(InodeId inode_id) { return wait_for_other_writes(inode_id, {}); }
 
   // Waits until the other mounts have committed their earlier writes to `range`, if the file was added.
@@ -89,14 +94,18 @@ class RangeLeases {
                                              ByteRange range);
   // Returns LeaseRangeReply::incarnation.
   Task<Result<uint64_t>> lease_range(InodeId inode_id, File& file, RangeLeaseAction action, ByteRange range);
-  Task<> send_release(InodeId inode_id, std::shared_ptr<File> file);
+  // Invalidates the OpenLeases of the file's earlier opens, also of those in progress. Returns a higher
+  // number.
+  uint64_t end_open_leases(InodeId inode_id);
+  bool is_valid(InodeId inode_id, const OpenLease& lease) const;
 
   ShardCaller& caller_;
   WriteBuffers& buffers_;
   std::function<TimePoint(InodeId)> get_expiry_time_;
   absl::btree_map<InodeId, std::shared_ptr<File>> files_;
-  uint64_t open_count_ = 0;
-  TaskGroup releases_;
+  // A valid OpenLease has at least these numbers: that of all files, and that of its file.
+  uint64_t min_open_number_ = 1;
+  absl::flat_hash_map<InodeId, uint64_t> min_open_numbers_;
 };
 
 }  // namespace ridge

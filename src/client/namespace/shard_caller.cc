@@ -1,9 +1,11 @@
 #include "client/namespace/shard_caller.h"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 
 #include "cluster/map_changes.h"
+#include "protocol/lease_messages.h"
 
 namespace ridge {
 namespace {
@@ -15,6 +17,8 @@ constexpr size_t kMaxUnreportedCloseCount = 1024;
 // Far below the session timeout, which a confirmation restarts.
 constexpr Duration kFenceCacheTime = 1s;
 constexpr Duration kMinKeepAliveInterval = 50ms;
+// A client that stops with an unsent release delays other writers of the file until its session expires.
+constexpr Duration kMaxReleaseDelay = 5ms;
 // With more free space on an average target, writers cannot use it up between two keep-alives.
 constexpr uint64_t kLowSpaceBytes = 512 * kMiB;
 
@@ -109,6 +113,34 @@ void ShardCaller::remove_open_reference(InodeId inode_id) {
   ++get_shard_session(get_shard_id(inode_id)).closed_orphan_count;
   ++closed_orphan_count_;
   expedite_reports();
+}
+
+void ShardCaller::queue_range_release(RangeRelease release) {
+  pending_releases_
+      .try_emplace(get_shard_id(release.inode_id), PendingReleases{get_time() + kMaxReleaseDelay})
+      .first->second.releases.push_back(release);
+  if (release_timer_.size() == 0) release_timer_.spawn(send_overdue_releases());
+}
+
+std::vector<RangeRelease> ShardCaller::take_range_releases(ShardId shard_id) {
+  const auto entry = pending_releases_.extract(shard_id);
+  return entry ? std::move(entry.mapped().releases) : std::vector<RangeRelease>();
+}
+
+Task<> ShardCaller::send_overdue_releases() {
+  while (!pending_releases_.empty()) {
+    const auto& [shard_id, pending] = *std::ranges::min_element(
+        pending_releases_, {}, [](const auto& entry) { return entry.second.deadline; });
+    if (const Duration delay = pending.deadline - get_time(); delay > Duration::zero()) {
+      co_await sleep_for(delay);
+    } else {
+      release_calls_.spawn(send_releases(shard_id));
+    }
+  }
+}
+
+Task<> ShardCaller::send_releases(ShardId shard_id) {
+  std::ignore = co_await call_read(shard_id, ReleaseRangesRequest{});
 }
 
 void ShardCaller::record_orphan_change(const Attributes& attributes) {
@@ -265,6 +297,8 @@ Task<> ShardCaller::send_keep_alive(Address address, KeepAliveRequest request,
 
 Task<> ShardCaller::close() {
   tasks_.cancel_all();
+  release_timer_.cancel_all();
+  release_calls_.cancel_all();
   TaskGroup calls;
   for (const auto& [shard_id, session] : shard_sessions_) calls.spawn(close_shard_session(shard_id));
   calls.spawn(connection_.get_load_reporter().send_report());

@@ -60,8 +60,7 @@ class ShardCaller {
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> call_read(ShardId shard_id, Request request) {
     request.header.session_id = session_id_;
-    if constexpr (requires { request.open; }) request.open.close_report_count = close_report_count_;
-    if constexpr (requires { request.inode_id; }) add_capabilities(request.inode_id, request.header);
+    prepare_request(shard_id, request);
     return connection_.call_shard(shard_id, request);
   }
 
@@ -91,6 +90,18 @@ class ShardCaller {
   bool is_open(InodeId inode_id) const { return open_reference_counts_.contains(inode_id); }
   // Includes the shard in keep-alives and in close(). call_mutation() does this itself.
   void join_shard(ShardId shard_id) { get_shard_session(shard_id); }
+
+  // From then on each open with write access asks for a range lease.
+  void enable_range_leases() { uses_range_leases_ = true; }
+  bool uses_range_leases() const { return uses_range_leases_; }
+  // Returns a higher value for LeaseRangeRequest::open_number or RangeRelease::open_number.
+  uint64_t take_open_number() { return ++last_open_number_; }
+  // The next request to the file's shard carries `release`, within a few milliseconds. If that request is
+  // lost, the leases end with a recall, or with the file's entry in the shard's OpenTable.
+  void queue_range_release(RangeRelease release);
+
+  // Returns the number of calls of each method. Keep-alives, renewals and polls are not counted.
+  const absl::btree_map<MethodId, uint64_t>& get_request_counts() const { return request_counts_; }
 
   // Releases the session on every shard that it used, waiting at most a few seconds. No call may be running.
   Task<> close();
@@ -151,6 +162,22 @@ class ShardCaller {
     uint64_t sequence_;
   };
 
+  struct PendingReleases {
+    TimePoint deadline;
+    std::vector<RangeRelease> releases;
+  };
+
+  template <RpcRequest Request>
+  void prepare_request(ShardId shard_id, Request& request) {
+    ++request_counts_[Request::kMethod];
+    request.header.range_releases = take_range_releases(shard_id);
+    if constexpr (requires { request.open; }) {
+      request.open.close_report_count = close_report_count_;
+      if (request.open.should_lease_whole_file) request.open.open_number = take_open_number();
+    }
+    if constexpr (requires { request.inode_id; }) add_capabilities(request.inode_id, request.header);
+  }
+
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> attempt_mutation(ShardId shard_id, Request& request, bool is_fenced) {
     if (is_fenced && lock_fences_.has_unknown_holders())
@@ -161,8 +188,7 @@ class ShardCaller {
     session.mutation_started.notify_all();
     const PendingMutation pending(session);
     fill_header(session, pending.get_sequence(), request.header);
-    if constexpr (requires { request.open; }) request.open.close_report_count = close_report_count_;
-    if constexpr (requires { request.inode_id; }) add_capabilities(request.inode_id, request.header);
+    prepare_request(shard_id, request);
     auto reply = co_await connection_.call_shard(shard_id, request);
     if constexpr (requires { reply->is_pending; }) {
       while (reply && reply->is_pending) reply = co_await connection_.call_shard(shard_id, request);
@@ -174,6 +200,9 @@ class ShardCaller {
     co_return reply;
   }
 
+  std::vector<RangeRelease> take_range_releases(ShardId shard_id);
+  Task<> send_overdue_releases();
+  Task<> send_releases(ShardId shard_id);
   void record_orphan_change(const Attributes& attributes);
   // Waits, for a few keep-alive intervals at most, until the shards know of the earlier closes of orphans.
   Task<> wait_for_orphan_releases();
@@ -204,6 +233,12 @@ class ShardCaller {
   absl::btree_map<SessionFence, TimePoint> fence_confirmation_times_;
   int expedited_report_count_ = 0;
   Condition reports_expedited_;
+  bool uses_range_leases_ = false;
+  uint64_t last_open_number_ = 0;
+  absl::btree_map<ShardId, PendingReleases> pending_releases_;
+  absl::btree_map<MethodId, uint64_t> request_counts_;
+  TaskGroup release_calls_;
+  TaskGroup release_timer_;
   TaskGroup tasks_;
 };
 

@@ -73,12 +73,6 @@ Result<InodeReply> store_new_inode(Namespace& services, RequestContext& context,
                                          request.contents ? &*request.contents : nullptr));
   }
   InodeReply reply = open_inode(services, context, inode, request.open);
-  // Nothing can conflict with a lease on a new file.
-  if (request.should_lease_whole_file) {
-    services.lifetime.record_writer(context, inode.id);
-    reply.lease_incarnation =
-        expect_value(lease_range(services.shard, context, {.inode_id = inode.id})).incarnation;
-  }
   reply.symlink_target.clear();  // The client has it, and the reply is stored.
   reply.is_created = true;
   reply.is_written = request.contents.has_value();

@@ -127,7 +127,7 @@ void InodeLifetime::record_open(SessionId session_id, InodeId inode_id, TimePoin
 void InodeLifetime::record_open(RequestContext& context, InodeId inode_id, const OpenOptions& open) {
   record_open(context.session_id, inode_id, get_time());
   shard_.get_leases().get_contents().add_page_lease(inode_id, context.session_id);
-  // A mount's request for a range lease follows, and then needs no log write of its own.
+  // A mount's range lease then needs no log write of its own.
   stored_opens_.store_open(context.transaction, context.session_id, inode_id,
                            (open.access & kWriteAccess) != 0 ? OpenState::kWritable : OpenState::kReadOnly);
   std::optional<uint64_t>& count = shard_.get_sessions().find_active(context.session_id)->close_report_count;

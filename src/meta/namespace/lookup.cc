@@ -1,7 +1,9 @@
 #include "meta/intent_locks.h"
+#include "meta/leases/range_lease_service.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
 #include "meta/quota/quota_enforcer.h"
+#include "meta/records.h"
 
 namespace ridge {
 namespace {
@@ -20,6 +22,9 @@ bool can_lease_directory(Shard& shard, const Caller& caller, const Inode& direct
 Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, RequestContext& context,
                                  InodeId inode_id, OpenOptions open, uint64_t last_lock_sequence) {
   RIDGE_ASSIGN(const Inode inode, load_unlocked_inode(services.shard, context.transaction, inode_id));
+  if (open.is_optional &&
+      (inode.type != FileType::kRegular || !check_access(context.caller, inode, open.access)))
+    open = {};
   RIDGE_TRY(check_open(services, context, inode, open));
   // Other shards read only owners and parents, possibly for the transaction that holds the lock.
   if (context.session_id != SessionId{})
@@ -65,6 +70,13 @@ InodeReply open_inode(Namespace& services, RequestContext& context, const Inode&
   if (inode.type != FileType::kRegular) return reply;
   services.shard.get_file_reads().record_read(inode.id, context.session_id);
   if (open.should_keep_open) services.lifetime.record_open(context, inode.id, open);
+  if (open.should_lease_whole_file && open.should_keep_open && (open.access & kWriteAccess) != 0) {
+    // An empty range conflicts with no lease.
+    const LeaseRangeReply lease = expect_value(
+        lease_range(services.shard, context, {.inode_id = inode.id, .open_number = open.open_number}));
+    reply.lease_incarnation = lease.incarnation;
+    if (lease.has_whole_file) reply.whole_file_open_number = open.open_number;
+  }
   if (context.caller.is_user_key) {
     const Identity holder = make_capability_holder(context.caller);
     const CapabilityAuthority& capabilities = services.shard.get_capabilities();

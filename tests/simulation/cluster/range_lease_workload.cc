@@ -215,7 +215,8 @@ class RangeLeaseWorkload final : public Workload {
 
   Task<Status> run_round(SimulatedMount& mount) {
     RIDGE_CO_ASSIGN(const uint64_t incarnation, co_await fetch_incarnation(mount.client, inode_id_));
-    RIDGE_CO_TRY(co_await mount.open_file(link_));
+    const Duration open_delay = get_random_duration(0ms, draw_value<Duration>({1ms, 100ms, 1s}));
+    RIDGE_CO_TRY(co_await mount.open_file(link_, open_delay, draw_value({O_RDWR, O_RDWR | O_CREAT})));
     WriteTracker tracker(inode_id_);
     Round round;
     Status status;

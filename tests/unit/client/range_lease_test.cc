@@ -218,6 +218,57 @@ SIMULATION_TEST_F(RangeLeasing, ChangeWaitsForAPausedMountAlsoAcrossAFailover) {
   EXPECT_TRUE(has_bytes(co_await get_contents(), "put"));
 }
 
+uint64_t get_request_count(Client& client, MethodId method) {
+  const auto& counts = client.get_shard_caller().get_request_counts();
+  return counts.contains(method) ? counts.at(method) : 0;
+}
+
+SIMULATION_TEST_F(RangeLeasing, OpenCarriesTheLeaseAndThePreviousRelease) {
+  CO_ASSERT_OK(co_await start_mounts(1));
+  Mount& mount = mounts.front();
+  const uint64_t lease_count = get_request_count(mount.client, LeaseRangeRequest::kMethod);
+  for (const char* name : {"new", "file", "new", "new"}) {
+    CO_ASSERT_OK(co_await mount.file->sync());
+    CO_ASSERT_OK(co_await mount.close_file());
+    CO_ASSERT_OK(co_await mount.open_file(in_root(name), {}, O_RDWR | O_CREAT));
+    CO_ASSERT_OK(co_await mount.write_bytes(0, "data"));
+  }
+  EXPECT_EQ(get_request_count(mount.client, LeaseRangeRequest::kMethod), lease_count);
+  EXPECT_EQ(get_request_count(mount.client, ReleaseRangesRequest::kMethod), 0);
+
+  const int flush_count = mount.flush_count;
+  CO_ASSERT_OK(co_await client->put_file({}, in_root("file"), to_chain("put")));
+  EXPECT_EQ(mount.flush_count, flush_count) << "the put has recalled a released lease";
+}
+
+SIMULATION_TEST_F(RangeLeasing, ReleaseIsSentWithoutALaterRequest) {
+  CO_ASSERT_OK(co_await start_mounts(1));
+  Mount& mount = mounts.front();
+  CO_ASSERT_OK(co_await mount.close_file());
+  co_await sleep_for(kKeepAliveInterval / 4);
+  EXPECT_EQ(get_request_count(mount.client, ReleaseRangesRequest::kMethod), 1);
+  const int flush_count = mount.flush_count;
+  CO_ASSERT_OK(co_await client->put_file({}, in_root("file"), to_chain("put")));
+  EXPECT_EQ(mount.flush_count, flush_count) << "the put has recalled a released lease";
+}
+
+SIMULATION_TEST_F(RangeLeasing, LeaseThatIsReleasedDuringItsOpenIsNotUsed) {
+  CO_ASSERT_OK(co_await start_mounts(1));
+  Mount& mount = mounts.front();
+  const uint64_t recall_count = mount.leases.get_recall_count();
+  CO_ASSERT_ASSIGN(OpenFile file, co_await mount.client.open_file({}, in_root("file"), O_RDWR));
+  EXPECT_NE(file.get_open_lease().open_number, 0);
+  CO_ASSERT_OK(co_await mount.close_file());
+  co_await sleep_for(kKeepAliveInterval / 4);
+  CO_ASSERT_OK(co_await mount.leases.add_file(file.get_cached_attributes(), recall_count, WriteAccess::kWrite,
+                                              file.get_open_lease()));
+  mount.file = std::move(file);
+  CO_ASSERT_OK(co_await mount.write_bytes(0, "old"));
+  CO_ASSERT_OK(co_await client->put_file({}, in_root("file"), to_chain("put")));
+  CO_ASSERT_OK(co_await mount.close_file());
+  EXPECT_TRUE(has_bytes(co_await get_contents(), "put"));
+}
+
 SIMULATION_TEST_F(RangeLeasing, ChangeAfterAFailoverDoesNotWaitForTheSessionOfAReader) {
   CO_ASSERT_OK(co_await start_mounts(0));
   const auto run_reader = [](RangeLeasing* test) -> Task<> {
