@@ -87,7 +87,7 @@ Task<> FileWriter::wait_for_buffer_space() {
 
 Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source) {
   for (uint64_t position = 0; position < data.size();) {
-    if (source != WriteSource::kLeasedMapping) co_await wait_for_buffer_space();
+    if (!is_leased(source)) co_await wait_for_buffer_space();
     if (!is_from_mapping(source)) RIDGE_CO_TRY(report_failure(caller));
     select_lease(source);
     if (open_append_) seal_buffer(*open_append_);
@@ -110,7 +110,7 @@ Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain 
 Task<Status> FileWriter::append(const Caller& caller, ByteChain data, WriteSource source, bool is_continued) {
   if (data.empty()) co_return {};
   // The earlier parts may be what exhausts the budget.
-  if (!is_append_incomplete()) co_await wait_for_buffer_space();
+  if (!is_leased(source) && !is_append_incomplete()) co_await wait_for_buffer_space();
   RIDGE_CO_TRY(report_failure(caller));
   if (!is_append_incomplete()) {
     select_lease(source);
@@ -213,6 +213,8 @@ void FileWriter::seal_idle_buffers() {
   const auto is_idle = [&](Change* change) {
     const uint64_t byte_count = change->buffer.get_byte_count();
     const std::optional<uint64_t> previous_count = std::exchange(change->checked_byte_count, byte_count);
+    // A recall waits for the throttled call, while the buffer space may depend on the recalling mount.
+    if (has_open_leased_append() && previous_count == byte_count) return true;
     return previous_count && byte_count - *previous_count < kMinStreamingGrowthBytes &&
            (!is_throttled || byte_count < kMinThrottledStreamBytes ||
             change->chunk_index != last_written_index_);

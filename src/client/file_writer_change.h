@@ -10,6 +10,10 @@ namespace ridge {
 inline constexpr size_t kMaxBatchChunkCount = 2048;
 inline constexpr size_t kMaxBatchRangeCount = 131072;
 
+inline bool is_leased(WriteSource source) {
+  return source == WriteSource::kLeasedCall || source == WriteSource::kLeasedMapping;
+}
+
 // A buffer of bytes, or an operation that is ordered with the buffers.
 struct FileWriter::Change {
   bool is_append() const { return !operation && !chunk_index; }

@@ -11,10 +11,7 @@ bool FileWriter::has_unleased_changes() const {
 }
 
 void FileWriter::select_lease(WriteSource source) {
-  uint64_t incarnation =
-      (source == WriteSource::kLeasedCall || source == WriteSource::kLeasedMapping) && !has_unleased_changes()
-          ? lease_incarnation_
-          : 0;
+  uint64_t incarnation = is_leased(source) && !has_unleased_changes() ? lease_incarnation_ : 0;
   if (incarnation == kDeferredCreateIncarnation) incarnation = create_lease_incarnation_;
   if (incarnation != open_lease_incarnation_) seal_buffers();
   open_lease_incarnation_ = incarnation;

@@ -9,11 +9,13 @@ namespace ridge {
 
 enum class SeekTarget : uint8_t { kData, kHole };
 
+// A write or append under a lease does not suspend, so that no recall is answered between the check of the
+// lease and the buffering. Call OpenFile::wait_for_buffer_space() before that check.
 enum class WriteSource : uint8_t {
   kCall,        // The application gets the result.
   kLeasedCall,  // The same under the range lease of OpenFile::set_lease_incarnation().
   kMapping,     // The kernel writes back a mapped page, so an earlier failed save does not refuse the bytes.
-  kLeasedMapping,  // The same under that lease. The write does not suspend, so wait_for_buffer_space() first.
+  kLeasedMapping,  // The same under that lease.
 };
 
 inline constexpr Duration kAppendPartTimeout = 2s;

@@ -48,6 +48,27 @@ struct SimulatedMount final : ExternalCache {
     return leases.get_range_leases().append_bytes(file->get_inode_id(), *file, Bytes::copy_from(data),
                                                   is_continued);
   }
+  Task<Status> write_at_end(std::string_view data) {
+    return leases.get_range_leases().write_at_end(file->get_inode_id(), *file,
+                                                  file->get_cached_attributes().size, Bytes::copy_from(data),
+                                                  [this] { return fetch_size(); });
+  }
+  Task<Result<uint64_t>> fetch_size() {
+    RIDGE_CO_ASSIGN(InodeReply reply, co_await client.get_namespace().get_inode({}, file->get_inode_id()));
+    co_await client.wait_for_concurrent_commit(reply.attributes);
+    client.apply_buffered_writes(reply.attributes);
+    co_return reply.attributes.size;
+  }
+  // As the merged write-back of a page does, it rewrites the first `page_size` bytes to change some of them.
+  Task<Status> merge_bytes(uint64_t page_size, uint64_t offset, std::string data) {
+    const auto merge = [=](const ByteChain& old_bytes) {
+      std::string page = old_bytes.to_string();
+      page.resize(page_size);
+      page.replace(offset, data.size(), data);
+      return ByteChain(Bytes::copy_from(page));
+    };
+    return leases.get_range_leases().modify_bytes(file->get_inode_id(), *file, {0, page_size}, merge);
+  }
   Task<Result<ByteChain>> read_bytes(ByteRange range) {
     RIDGE_CO_TRY(co_await leases.get_range_leases().wait_for_other_writes(file->get_inode_id(), range));
     co_return co_await file->read(range.begin, range.size());

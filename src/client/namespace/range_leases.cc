@@ -1,7 +1,5 @@
 #include "client/namespace/range_leases.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/simulation_hooks.h"
 
 namespace ridge {
@@ -91,13 +89,20 @@ Task<Status> RangeLeases::wait_for_other_writes(InodeId inode_id, ByteRange rang
 
 Task<Status> RangeLeases::write_bytes(InodeId inode_id, OpenFile& handle, uint64_t offset, ByteChain data) {
   const std::shared_ptr<File> file = files_.at(inode_id);
+  co_await handle.wait_for_buffer_space();
   const uint64_t recall_count = file->recall_count;
   RIDGE_CO_TRY(check_file_range(offset, data.size()));
   RIDGE_CO_ASSIGN(const uint64_t incarnation, co_await lease_range(inode_id, *file, RangeLeaseAction::kWrite,
                                                                    {offset, offset + data.size()}));
   handle.set_lease_incarnation(incarnation);
-  RIDGE_CO_TRY(co_await handle.write(offset, std::move(data), WriteSource::kLeasedCall));
-  if ((file->recall_count != recall_count || handle.has_unleased_changes()) &&
+  // A recall that has overtaken the grant may be answered already, so the commit must recall the next holder.
+  const bool is_recalled = file->recall_count != recall_count;
+  if (is_recalled) RIDGE_RECORD_BRANCH("range lease recalled before its write");
+  const WriteSource source = is_recalled && !RIDGE_IS_BUG_PLANTED("write-keeps-recalled-range-lease")
+                                 ? WriteSource::kCall
+                                 : WriteSource::kLeasedCall;
+  RIDGE_CO_TRY(co_await handle.write(offset, std::move(data), source));
+  if ((is_recalled || handle.has_unleased_changes()) &&
       !RIDGE_IS_BUG_PLANTED("write-buffered-without-range-lease"))
     co_await handle.flush();
   co_return {};
@@ -106,12 +111,14 @@ Task<Status> RangeLeases::write_bytes(InodeId inode_id, OpenFile& handle, uint64
 Task<Status> RangeLeases::write_at_end(InodeId inode_id, OpenFile& handle, uint64_t offset, ByteChain data,
                                        std::function<Task<Result<uint64_t>>()> fetch_size) {
   const std::shared_ptr<File> file = files_.at(inode_id);
+  co_await handle.wait_for_buffer_space();
   const uint64_t recall_count = file->recall_count;
   RIDGE_CO_TRY(check_file_range(offset, data.size()));
   RIDGE_CO_ASSIGN(const uint64_t incarnation, co_await lease_range(inode_id, *file, RangeLeaseAction::kWrite,
                                                                    {offset, offset + data.size()}));
   Result<uint64_t> size = handle.get_cached_attributes().size;
-  if (!file->has_current_size) size = co_await fetch_size();
+  if (!file->has_current_size && !RIDGE_IS_BUG_PLANTED("write-at-end-trusts-cached-size"))
+    size = co_await fetch_size();
   // An append without a lease has no offset yet.
   if (incarnation == 0 || file->recall_count != recall_count || handle.has_unleased_changes() || !size ||
       *size != offset || handle.get_cached_attributes().size != offset) {
@@ -119,11 +126,6 @@ Task<Status> RangeLeases::write_at_end(InodeId inode_id, OpenFile& handle, uint6
                          inode_id);
   }
   file->has_current_size = file->has_whole_file;
-  ++file->end_write_count;
-  const absl::Cleanup finish_write = [&] {
-    --file->end_write_count;
-    file->end_write_finished.notify_all();
-  };
   handle.set_lease_incarnation(incarnation);
   co_return co_await handle.write(offset, std::move(data), WriteSource::kLeasedCall);
 }
@@ -133,6 +135,7 @@ Task<Status> RangeLeases::append_bytes(InodeId inode_id, OpenFile& handle, ByteC
   const std::shared_ptr<File> file = files_.at(inode_id);
   WriteSource source = WriteSource::kCall;
   if (!handle.is_append_incomplete()) {
+    co_await handle.wait_for_buffer_space();
     RIDGE_CO_TRY(co_await lease_range(inode_id, *file, RangeLeaseAction::kRead, kWholeFile));
     file->append_recall_count.reset();
     if (file->has_whole_file) {
@@ -180,8 +183,6 @@ Task<> RangeLeases::handle_recall(InodeId inode_id) {
   } else {
     invalidate_leases(inode_id);
   }
-  for (const auto file = find_file(inode_id); file && file->end_write_count > 0;)
-    co_await file->end_write_finished.wait();
   if (!RIDGE_IS_BUG_PLANTED("range-recall-answered-before-flush"))
     co_await buffers_.flush_leased_writes(inode_id);
 }

@@ -85,8 +85,6 @@ class RangeLeases {
     bool has_leased_append = false;
     std::optional<uint64_t> append_recall_count;  // At the first part of the last append, if that was leased.
     bool has_current_size = false;  // The size was fetched under the present lease of the whole file.
-    uint32_t end_write_count = 0;   // Of the calls of write_at_end() that wait for buffer space.
-    Condition end_write_finished;
   };
 
   std::shared_ptr<File> find_file(InodeId inode_id) const;

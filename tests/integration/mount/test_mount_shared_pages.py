@@ -86,3 +86,34 @@ def test_spliced_pages_do_not_accumulate_in_the_mount(start_cluster, mount_point
             offset += os.sendfile(output, descriptor, offset, file_size)
         status = Path(f"/proc/{mount_process.pid}/status").read_text()
     assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024 < file_size // 2
+
+
+# It stores into alternate bytes of the first half of the page, so each write-back rewrites the whole page.
+SCATTERED_STORE_SCRIPT = """
+import mmap, os, select, sys
+mapping, value = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 4096), 0
+print("mapped", flush=True)
+while not select.select([0], [], [], 0)[0]:
+    value = value % 255 + 1
+    mapping[0:2048:2] = bytes([value]) * 1024
+    mapping.flush()
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("options", [(), ("-o", "leases")], ids=["default", "leases"])
+def test_merged_page_keeps_the_synced_writes_of_another_mount(shared_cluster, directories, mount_point,
+                                                              options):
+    mount_in_foreground(shared_cluster, mount_point, *options)
+    path = directories[0] / "file"
+    path.write_bytes(bytes(4096))
+    with contextlib.ExitStack() as stack:
+        for directory in directories[1], mount_point / directories[0].name:
+            mapper = stack.enter_context(start_python(SCATTERED_STORE_SCRIPT, directory / "file"))
+            stack.callback(mapper.communicate, "\n")
+            assert mapper.stdout.readline() == "mapped\n"
+        with open_descriptor(path, os.O_RDWR) as descriptor:
+            for offset in range(3000, 3400):
+                os.pwrite(descriptor, b"W", offset)
+                os.fsync(descriptor)
+    assert path.read_bytes()[3000:3400] == b"W" * 400

@@ -1,6 +1,7 @@
 // Mounts buffer writes to the cells of one file, while other mounts and the libraries change and read it. A
 // change that has returned, even if it is only buffered, must never replace one that began later.
 // The mounts also append records to a second file in two parts, which must stay adjacent.
+// They write records at the end of a third file, where none may replace another.
 
 #include <list>
 #include <ranges>
@@ -74,6 +75,9 @@ class RangeLeaseWorkload final : public Workload {
     log_link_.directory_id = link_.directory_id;
     RIDGE_CO_ASSIGN(const Attributes log, co_await client.put_file({}, log_link_, ByteChain()));
     log_inode_id_ = log.inode_id;
+    tail_link_.directory_id = link_.directory_id;
+    RIDGE_CO_ASSIGN(const Attributes tail, co_await client.put_file({}, tail_link_, ByteChain()));
+    tail_inode_id_ = tail.inode_id;
     changes_.push_back({.range = kWholeFile, .end_time = 0, .saved_time = 0});
     co_return {};
   }
@@ -95,6 +99,7 @@ class RangeLeaseWorkload final : public Workload {
     if (!lost_inode_ids.contains(inode_id_)) EXPECT_OK(co_await read_file(client));
     for (const Read& read : reads_) check_read(read);
     if (!lost_inode_ids.contains(log_inode_id_)) co_await check_log(client);
+    if (!lost_inode_ids.contains(tail_inode_id_) && !has_unknown_end_write_) co_await check_tail(client);
   }
 
  private:
@@ -171,6 +176,7 @@ class RangeLeaseWorkload final : public Workload {
       for (uint32_t count = draw_integer(1, 3); count > 0; --count)
         record_outcome("write on a mount", co_await run_round(mount));
       if (draw_boolean(0.5)) record_outcome("append in parts", co_await append_record(mount));
+      if (!mount.file && draw_boolean(0.5)) record_outcome("write at the end", co_await write_at_end(mount));
     }
     std::ignore = co_await (*client)->close();
   }
@@ -184,7 +190,7 @@ class RangeLeaseWorkload final : public Workload {
     TaskGroup flushes;
     if (draw_boolean(0.5)) flushes.spawn(mount.file->flush());
     co_await sleep_for(get_random_duration(0ms, kAppendPartTimeout));
-    if (status && draw_boolean(0.5)) status = co_await append_line();
+    if (status && draw_boolean(0.5)) status = co_await append_line(log_link_, "line");
     if (status) status = co_await mount.append_bytes(parts[1]);
     const bool is_in_time = get_time() < deadline;
     co_await flushes.join();
@@ -193,14 +199,48 @@ class RangeLeaseWorkload final : public Workload {
     co_return status;
   }
 
-  Task<Status> append_line() {
+  Task<Status> append_line(Link link, std::string line) {
     RIDGE_CO_ASSIGN(const auto client,
                     co_await Client::connect({.connection = cluster_.get_connection_options()}));
-    RIDGE_CO_ASSIGN(OpenFile file, co_await client->open_file({}, log_link_, O_WRONLY));
-    WriteTracker tracker(log_inode_id_);
-    RIDGE_CO_TRY(co_await file.append(Bytes::copy_from("line")));
+    RIDGE_CO_ASSIGN(OpenFile file, co_await client->open_file({}, link, O_WRONLY));
+    WriteTracker tracker(file.get_inode_id());
+    RIDGE_CO_TRY(co_await file.append(Bytes::copy_from(line)));
     RIDGE_CO_TRY(tracker.record_result(co_await file.close()));
     co_return co_await client->close();
+  }
+
+  Task<> append_to_tail(Duration delay) {
+    co_await sleep_for(delay);
+    const std::string record = fmt::format("({})", ++time_);
+    if (co_await append_line(tail_link_, record)) tail_records_.push_back(record);
+  }
+
+  Task<Status> write_at_end(SimulatedMount& mount) {
+    RIDGE_CO_TRY(co_await mount.open_file(tail_link_));
+    WriteTracker tracker(tail_inode_id_);
+    TaskGroup appends;
+    appends.spawn(append_to_tail(get_random_duration(0ms, 30ms)));
+    std::vector<std::string> records;
+    for (uint32_t count = draw_integer(1, 4); count > 0; --count) {
+      co_await sleep_for(get_random_duration(0ms, draw_value<Duration>({1ms, 30ms, 200ms})));
+      const std::string record = fmt::format("[{}]", ++time_);
+      if (co_await mount.write_at_end(record)) records.push_back(record);
+    }
+    const Status status = tracker.record_result(co_await mount.close_file());
+    // A commit that has timed out may still arrive.
+    has_unknown_end_write_ |= !status && is_shard_outage(status.error().code);
+    if (status) tail_records_.insert(tail_records_.end(), records.begin(), records.end());
+    co_await appends.join();
+    co_return status;
+  }
+
+  Task<> check_tail(Client& client) {
+    CO_ASSERT_ASSIGN(const FileContents contents, co_await client.get_file({}, tail_link_));
+    const std::string tail = contents.data.to_string();
+    for (const std::string& record : tail_records_) {
+      increment_counter("check: write at the end");
+      EXPECT_NE(tail.find(record), std::string::npos) << "overwritten record: " << record << " in " << tail;
+    }
   }
 
   Task<> check_log(Client& client) {
@@ -245,9 +285,23 @@ class RangeLeaseWorkload final : public Workload {
     co_return status;
   }
 
+  // It rewrites all cells, but must change only those of `range`.
+  Task<Status> merge_change(SimulatedMount& mount, Round& round, ByteRange range) {
+    Change& change = begin_change(range);
+    const Status status = co_await mount.merge_bytes(kCellCount * kCellSize, range.begin, make_data(change));
+    if (status.has_error_code(ErrorCode::kConflict)) {
+      change.range = {};
+      co_return {};
+    }
+    round.changes.push_back(&change);
+    if (status) change.end_time = ++time_;
+    co_return status;
+  }
+
   Task<Status> run_call(SimulatedMount& mount, Round& round) {
     const ByteRange range = draw_range();
-    const uint32_t kind = draw_integer(0, 9);
+    const uint32_t kind = draw_integer(0, 12);
+    if (kind >= 10) co_return co_await merge_change(mount, round, range);
     if (kind < 3) {
       const uint64_t start_time = ++time_;
       RIDGE_CO_ASSIGN(const ByteChain data, co_await mount.read_bytes(range));
@@ -271,6 +325,10 @@ class RangeLeaseWorkload final : public Workload {
   Link log_link_{.name = "log"};
   InodeId log_inode_id_{};
   std::vector<std::array<std::string, 2>> records_;  // Saved, with both parts within kAppendPartTimeout.
+  Link tail_link_{.name = "tail"};
+  InodeId tail_inode_id_{};
+  std::vector<std::string> tail_records_;  // Saved.
+  bool has_unknown_end_write_ = false;
   std::shared_ptr<void> mount_token_ = std::make_shared<char>();  // Each running mount has a reference.
   uint64_t time_ = 0;
   std::list<Change> changes_;
