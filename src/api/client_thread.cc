@@ -46,7 +46,10 @@ void stop_all_threads() {
   OPENSSL_atexit(stop_all_threads);
 }
 
+thread_local bool has_run_exit_handler = false;  // Since its last registration.
+
 void save_writes_at_exit() {
+  has_run_exit_handler = true;
   // An exit without unsaved writes takes no lock, because programs call exit() in signal handlers.
   if (!WriteBudget::has_any_buffer() && !FileWriter::has_any_failed()) return;
   const std::scoped_lock lock(threads_mutex);
@@ -136,6 +139,12 @@ Task<Status> ClientThread::close_client() {
   const Status status = co_await client_->close();
   client_.reset();
   co_return status;
+}
+
+// The handlers that an application has registered before its dlopen() of the library run after the library's.
+// One that is registered during exit() runs next.
+void ClientThread::renew_exit_handler() {
+  if (std::exchange(has_run_exit_handler, false)) register_exit_handler();
 }
 
 bool ClientThread::have_all_stopped() { return have_threads_stopped; }

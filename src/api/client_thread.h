@@ -21,6 +21,7 @@ class ClientThread {
   // Runs the task that `function` returns on the loop thread, and returns its result, which is not void.
   template <typename Function>
   auto run_task(Function function) {
+    renew_exit_handler();
     std::promise<decltype(function().await_resume())> promise;
     auto future = promise.get_future();
     runtime_.post([this, &function, promise = std::move(promise)]() mutable {
@@ -46,6 +47,7 @@ class ClientThread {
   Client& get_client() { return *client_; }
 
  private:
+  static void renew_exit_handler();
   explicit ClientThread(uint64_t write_buffer_bytes);
 
   // The task is destroyed before the caller continues, because it may refer to the caller's locals.

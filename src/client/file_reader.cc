@@ -53,6 +53,13 @@ std::optional<uint64_t> find_offset(const LayoutView& view, ByteRange range, See
   return matches.empty() ? std::nullopt : std::optional(matches.front().begin);
 }
 
+Status check_stores_are_saved(const FileLayout& layout) {
+  if (layout.failed_save != FailedSave::kMappedStores) return {};
+  return Error{
+      ErrorCode::kIo,
+      "stores into a mapping of the file were not saved; write it again, or run 'ridge lost dismiss'"};
+}
+
 }  // namespace
 
 FileReader::FileReader(ClientContext& context, Credentials credentials, InodeReply reply)
@@ -225,11 +232,7 @@ Task<Result<ByteChain>> FileReader::confirm_and_read(ByteRange range, std::optio
 
 Task<Result<ByteChain>> FileReader::read_view(std::shared_ptr<const LayoutView> view, ByteRange range,
                                               ReadPurpose purpose) {
-  if (view->get_layout().failed_save == FailedSave::kMappedStores) {
-    co_return Error{
-        ErrorCode::kIo,
-        "stores into a mapping of the file were not saved; write it again, or run 'ridge lost dismiss'"};
-  }
+  RIDGE_CO_TRY(check_stores_are_saved(view->get_layout()));
   range = view->get_readable_prefix(range);
   if (purpose == ReadPurpose::kDemand) purpose = get_demand_purpose();
   const std::vector<const Chunk*> chunks = view->find_chunks(range);
@@ -269,6 +272,8 @@ Task<Result<std::optional<uint64_t>>> FileReader::seek(uint64_t offset, SeekTarg
   for (uint64_t position = offset; position < kMaxFileSize;) {
     RIDGE_CO_ASSIGN(const Snapshot snapshot,
                     co_await fetch_snapshot({position, kMaxFileSize}, kSeekPageSize));
+    // Programs do not read a hole.
+    RIDGE_CO_TRY(check_stores_are_saved(snapshot.view->get_layout()));
     const uint64_t size = snapshot.attributes.size;
     if (offset >= size) break;
     const ByteRange range = snapshot.view->get_readable_prefix({position, kMaxFileSize});

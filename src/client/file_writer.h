@@ -82,6 +82,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<> wait_for_buffer_space();
   Task<Status> write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source);
   Task<Status> append(const Caller& caller, ByteChain data, WriteSource source, bool is_continued);
+  void record_dirty_pages(ByteRange range);
   bool is_append_incomplete() const { return open_append_ && get_time() < append_part_deadline_; }
   Task<Result<Attributes>> set_attributes(Credentials credentials, AttributeChange change);
   Task<Result<Attributes>> punch_hole(Credentials credentials, ByteRange range);
@@ -126,7 +127,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   const std::shared_ptr<const FileLayout>& get_layout() const { return layout_; }
 
  private:
-  static constexpr uint64_t kMappingCallerId = 0;  // Of all bytes with WriteSource::kMapping.
+  static constexpr uint64_t kMappingCallerId = 0;             // Of all bytes with WriteSource::kMapping.
+  static constexpr uint64_t kDirtyPageCallerId = UINT64_MAX;  // Of those of record_dirty_pages().
 
   struct Change;
   using Operation = std::function<Task<Result<ChangeContentsReply>>()>;
@@ -181,9 +183,14 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // The confirmation of committed bytes, in file_writer_sync.cc.
   // The commit of `change` has produced `generation`.
   void record_unsynced_ranges(const Change& change, Generation generation);
+  void record_restores(std::span<const DiscardedGenerations> restores);
+  // Call it after a truncation or a hole punch of `range`.
+  void remove_unsynced_range(ByteRange range);
+  // Returns an error if a restore has undone bytes that `call` covers.
+  Status check_undone_ranges(const Caller& caller, SyncCall call) const;
   Task<Status> synchronize_mirrors(Credentials credentials);
   // Returns the keys of `unsynced_ranges_` that a sync of `caller` answers for.
-  absl::InlinedVector<uint64_t, 2> list_synced_writers(const Caller& caller) const;
+  absl::InlinedVector<uint64_t, 3> list_synced_writers(const Caller& caller) const;
   // Returns nullopt if the receipts and replies since the start of `call` confirm all that it covers.
   std::optional<SaveCheck> plan_save_check(const Caller& caller, SyncCall call) const;
   Task<Status> confirm_commits(const Caller& caller, SyncCall call);
@@ -256,7 +263,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   uint64_t last_caller_id_ = 0;
   absl::btree_set<uint64_t> caller_ids_;
   // By caller id, since its last SyncKind::kSync. All of `read_write_caller_ids_` share those of
-  // kMappingCallerId.
+  // kMappingCallerId and kDirtyPageCallerId.
   absl::btree_map<uint64_t, UnsyncedRanges> unsynced_ranges_;
   absl::btree_set<uint64_t> read_write_caller_ids_;
   // The discarded bytes of kMappingCallerId, until each caller with O_RDWR is removed or has accepted that.
@@ -269,7 +276,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   uint64_t lease_incarnation_ = 0;
   uint64_t open_lease_incarnation_ = 0;  // Of all open buffers.
   uint64_t create_lease_incarnation_ = kDeferredCreateIncarnation;
-  Generation lease_generation_ = 0;  // For the next leased commit.
+  ContentVersion lease_version_;  // For the next leased commit.
 
   bool is_committer_running_ = false;
   bool is_commit_in_flight_ = false;

@@ -26,6 +26,7 @@ struct FileWriter::Change {
 
   Operation operation;
   std::shared_ptr<OperationResult> operation_result;
+  bool precedes_discarded_bytes = false;  // So `operation` does not replace them.
 
   Credentials credentials;
   std::optional<ChunkIndex> chunk_index;  // Absent for appends.

@@ -142,7 +142,7 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
   CommitWriteRequest request{.header = make_header(first_change.credentials), .inode_id = inode_id_};
   if (first_change.is_append()) request.write.assumed_append_offset = first_change.base_offset;
   request.lease_incarnation = first_change.lease_incarnation;
-  request.lease_generation = lease_generation_;
+  request.lease_version = lease_version_;
   StoredChunks chunks;
   for (size_t index = 0; index < change_count; ++index) {
     Change& change = *queue_[index];
@@ -160,10 +160,11 @@ Task<Status> FileWriter::commit_batch(size_t change_count) {
   auto reply = co_await context_.write_path.commit(std::move(request), std::move(chunks));
   Status status;
   if (reply) {
-    if (first_change.lease_incarnation != 0) lease_generation_ = reply->attributes.data_generation;
+    if (first_change.lease_incarnation != 0) lease_version_ = get_content_version(reply->attributes);
     // The shard may have moved an append.
     if (first_change.is_append())
       queue_.front()->base_offset = reply->attributes.size - first_change.buffer.get_byte_count();
+    record_restores(reply->layout.discarded_generations);
     for (size_t index = 0; index < change_count; ++index)
       record_unsynced_ranges(*queue_[index], reply->attributes.data_generation);
     if (reply->is_intact) intact_time_ = send_time;

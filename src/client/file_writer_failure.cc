@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/simulation_hooks.h"
 #include "client/file_writer.h"
 #include "client/file_writer_change.h"
@@ -36,7 +39,10 @@ void FileWriter::remove_caller(const Caller& caller) {
   unsynced_ranges_.erase(caller.id);
   caller_ids_.erase(caller.id);
   read_write_caller_ids_.erase(caller.id);
-  if (read_write_caller_ids_.empty()) unsynced_ranges_.erase(kMappingCallerId);
+  if (read_write_caller_ids_.empty()) {
+    unsynced_ranges_.erase(kMappingCallerId);
+    unsynced_ranges_.erase(kDirtyPageCallerId);
+  }
   accept_discarded_stores(caller);
   flag_removed_callers();
 }
@@ -89,6 +95,8 @@ void FileWriter::supersede_discarded_ranges(const RangeList& ranges) {
 Task<Result<ChangeContentsReply>> FileWriter::run_truncation(Operation operation) {
   Result<ChangeContentsReply> reply = co_await operation();
   RIDGE_CO_TRY(reply);
+  remove_unsynced_range({reply->attributes.size, UINT64_MAX});
+  if (queue_.front()->precedes_discarded_bytes) co_return reply;
   const bool is_replacement = reply->attributes.size <= kMaxReplacingTruncationSize;
   supersede_discarded_ranges({{is_replacement ? 0 : reply->attributes.size, UINT64_MAX}});
   if (is_replacement) unreported_ = {};
@@ -97,7 +105,9 @@ Task<Result<ChangeContentsReply>> FileWriter::run_truncation(Operation operation
 
 Task<Result<ChangeContentsReply>> FileWriter::run_hole_punch(Operation operation, ByteRange range) {
   Result<ChangeContentsReply> reply = co_await operation();
-  if (reply) supersede_discarded_ranges({range});
+  RIDGE_CO_TRY(reply);
+  remove_unsynced_range(range);
+  if (!queue_.front()->precedes_discarded_bytes) supersede_discarded_ranges({range});
   co_return reply;
 }
 
@@ -144,7 +154,19 @@ Task<> FileWriter::discard_buffers(Error error) {
   for (const auto& [index, change] : open_chunks_) record_discarded_change(*change);
   if (open_append_) record_discarded_change(*open_append_);
 
-  const uint64_t failed_sequence = queue_.front()->sequence;
+  // A flag takes the position of the last discarded bytes, so that no earlier truncation clears it, and a
+  // flush of those bytes waits for it.
+  uint64_t flag_sequence = queue_.front()->sequence;
+  ptrdiff_t flag_index = 0;
+  bool has_later_bytes = open_append_ || !open_chunks_.empty();
+  for (const auto& change : queue_ | std::views::reverse) {
+    has_later_bytes |= !change->operation;
+    if (!change->operation || !has_later_bytes) continue;
+    change->precedes_discarded_bytes = true;
+    flag_sequence = std::max(flag_sequence, change->sequence);
+    ++flag_index;
+    unreported_.generation.reset();
+  }
   open_chunks_.clear();
   open_append_.reset();
   write_back_deadline_ = TimePoint::max();
@@ -152,10 +174,9 @@ Task<> FileWriter::discard_buffers(Error error) {
   std::erase_if(queue_, [](const auto& change) { return !change->operation; });
   const auto operation_count = static_cast<ptrdiff_t>(queue_.size());
   flag_removed_callers();
-  // The flag takes the position of the failed change, so that a flush waits for it.
   for (auto flag = queue_.begin() + operation_count; flag != queue_.end(); ++flag)
-    (*flag)->sequence = failed_sequence;
-  std::ranges::rotate(queue_, queue_.begin() + operation_count);
+    (*flag)->sequence = flag_sequence;
+  std::rotate(queue_.begin() + flag_index, queue_.begin() + operation_count, queue_.end());
   if (was_closing) context_.retry_tasks.spawn(resend_truncation_end(shared_from_this(), credentials));
 }
 

@@ -15,14 +15,14 @@ void FileWriter::select_lease(WriteSource source) {
   if (incarnation == kDeferredCreateIncarnation) incarnation = create_lease_incarnation_;
   if (incarnation != open_lease_incarnation_) seal_buffers();
   open_lease_incarnation_ = incarnation;
-  // Every change up to this generation precedes the end of the call that is being buffered.
+  // Every change up to this version precedes the end of the call that is being buffered.
   if (queue_.empty() && !open_append_ && open_chunks_.empty())
-    lease_generation_ = attributes_.data_generation;
+    lease_version_ = get_content_version(attributes_);
 }
 
 void FileWriter::record_create_lease(uint64_t incarnation) {
   create_lease_incarnation_ = incarnation;
-  lease_generation_ = attributes_.data_generation;
+  lease_version_ = get_content_version(attributes_);
   const auto replace_placeholder = [incarnation](uint64_t& value) {
     if (value == kDeferredCreateIncarnation) value = incarnation;
   };

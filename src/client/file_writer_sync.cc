@@ -11,10 +11,39 @@ void FileWriter::record_unsynced_ranges(const Change& change, Generation generat
   const RangeList file_ranges = change.get_file_ranges();
   unchecked_ranges_.add_ranges(file_ranges, generation, change.store_time);
   last_unsynced_generation_ = generation;
+  for (auto& [caller_id, ranges] : unsynced_ranges_) ranges.remove_undone_ranges(file_ranges);
   for (const uint64_t caller_id : change.caller_ids) {
     if (caller_id == kMappingCallerId ? !read_write_caller_ids_.empty() : caller_ids_.contains(caller_id))
       unsynced_ranges_[caller_id].add_ranges(file_ranges, generation, change.store_time);
   }
+}
+
+// No commit has stored these bytes, so no receipt confirms them, and no restore undoes them.
+void FileWriter::record_dirty_pages(ByteRange range) {
+  if (!read_write_caller_ids_.empty())
+    unsynced_ranges_[kDirtyPageCallerId].add_ranges({range}, /*generation=*/0, TimePoint::min());
+}
+
+void FileWriter::record_restores(std::span<const DiscardedGenerations> restores) {
+  for (auto& [caller_id, ranges] : unsynced_ranges_) ranges.record_restores(restores);
+}
+
+void FileWriter::remove_unsynced_range(ByteRange range) {
+  for (auto& [caller_id, ranges] : unsynced_ranges_) ranges.remove_range(range);
+}
+
+Status FileWriter::check_undone_ranges(const Caller& caller, SyncCall call) const {
+  for (const uint64_t writer_id : list_synced_writers(caller)) {
+    const auto entry = unsynced_ranges_.find(writer_id);
+    if (entry == unsynced_ranges_.end() || entry->second.get_undone_ranges().empty()) continue;
+    RangeList ranges = entry->second.get_undone_ranges();
+    if (call.kind == SyncKind::kUnlock) ranges = intersect_ranges(ranges, unchecked_ranges_.get_ranges());
+    if (ranges.empty()) continue;
+    return make_error(ErrorCode::kDataUnavailable,
+                      "bytes {} were discarded by 'ridge lost restore' between their write and its sync",
+                      format_ranges(ranges));
+  }
+  return {};
 }
 
 Task<Status> FileWriter::synchronize_mirrors(Credentials credentials) {
@@ -27,8 +56,8 @@ Task<Status> FileWriter::synchronize_mirrors(Credentials credentials) {
   co_return {};
 }
 
-absl::InlinedVector<uint64_t, 2> FileWriter::list_synced_writers(const Caller& caller) const {
-  if (read_write_caller_ids_.contains(caller.id)) return {caller.id, kMappingCallerId};
+absl::InlinedVector<uint64_t, 3> FileWriter::list_synced_writers(const Caller& caller) const {
+  if (read_write_caller_ids_.contains(caller.id)) return {caller.id, kMappingCallerId, kDirtyPageCallerId};
   if (caller_ids_.contains(caller.id)) return {caller.id};
   return {};
 }
@@ -55,8 +84,11 @@ std::optional<SaveCheck> FileWriter::plan_save_check(const Caller& caller, SyncC
 Task<Status> FileWriter::confirm_commits(const Caller& caller, SyncCall call) {
   RIDGE_CO_TRY(co_await synchronize_mirrors(caller.credentials));
   const Generation generation = last_unsynced_generation_;
-  if (std::optional<SaveCheck> check = plan_save_check(caller, call))
+  if (std::optional<SaveCheck> check = plan_save_check(caller, call)) {
+    check->record_restores = std::bind_front(&FileWriter::record_restores, this);
     RIDGE_CO_TRY(co_await check_saved_ranges(context_, caller.credentials, inode_id_, std::move(*check)));
+  }
+  RIDGE_CO_TRY(check_undone_ranges(caller, call));
   unchecked_ranges_.record_sync(generation);
   if (call.kind != SyncKind::kSync && !RIDGE_IS_BUG_PLANTED("close-forgets-unsynced-bytes")) co_return {};
   for (const uint64_t writer_id : list_synced_writers(caller)) {

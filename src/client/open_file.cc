@@ -171,6 +171,8 @@ Task<Result<ByteChain>> OpenFile::read_generation(ByteRange range, std::optional
 Task<Result<std::optional<uint64_t>>> OpenFile::seek(uint64_t offset, SeekTarget target) {
   RIDGE_CO_TRY(handle_->require_access(0));
   co_await handle_->writer->flush();
+  RIDGE_CO_TRY(
+      handle_->writer->check_unsaved_range(handle_->caller, {std::min(offset, kMaxFileSize), kMaxFileSize}));
   if (handle_->reader.get_inode_id() == get_inode_id())
     co_return co_await handle_->reader.seek(offset, target);
   // A deferred create has continued with another inode.
@@ -201,6 +203,8 @@ Task<Status> OpenFile::append(ByteChain data, WriteSource source, bool is_contin
   if (!status) co_return co_await handle_->describe_error(status.error());
   co_return {};
 }
+
+void OpenFile::record_dirty_pages(ByteRange range) { handle_->writer->record_dirty_pages(range); }
 
 bool OpenFile::is_append_incomplete() const { return handle_->writer->is_append_incomplete(); }
 

@@ -89,6 +89,9 @@ class OpenFile {
   // Waits only while the client's write buffer is full. Slices of 16 KiB or more are kept until they are
   // committed, so they should not pin a much larger allocation. Smaller ones are copied before it returns.
   Task<Status> write(uint64_t offset, ByteChain data, WriteSource source = WriteSource::kCall);
+  // A write-back has omitted the bytes of `range` that equal the saved ones. They may have been stored too,
+  // so the next sync of a handle with O_RDWR fails if they are lost.
+  void record_dirty_pages(ByteRange range);
   // Adds `data` in one piece at the offset that is the end of the file when it is committed.
   // With `is_continued`, that piece includes the next append. Saves and reads wait for it, for at most
   // kAppendPartTimeout from the first part.

@@ -2,6 +2,9 @@
 
 // A server can be lost between the storing of bytes and the end of the call that confirms them.
 
+#include <functional>
+#include <span>
+
 #include "client/client_context.h"
 
 namespace ridge {
@@ -14,6 +17,8 @@ struct SaveCheck {
   RangeList ranges;  // File offsets. With immediate sync, they must have redundancy unless they are lost.
   RangeList intact_ranges;  // Those of `ranges` that must not be lost.
   bool should_be_readable = false;
+  // Optional. It gets FileLayout::discarded_generations of each reply.
+  std::function<void(std::span<const DiscardedGenerations>)> record_restores;
 };
 
 // Returns kDataUnavailable for lost bytes. Waits up to kStoreRetryPeriod for the other requirements, while

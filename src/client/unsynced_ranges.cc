@@ -19,6 +19,35 @@ void UnsyncedRanges::record_sync(Generation generation) {
   absl::erase_if(chunks_, [&](const auto& entry) { return entry.second.last_generation <= generation; });
 }
 
+void UnsyncedRanges::record_restores(std::span<const DiscardedGenerations> restores) {
+  for (const DiscardedGenerations& restore : restores) {
+    RangeList ranges;
+    absl::erase_if(chunks_, [&](const auto& entry) {
+      const ChunkRanges& chunk = entry.second;
+      if (chunk.last_generation <= restore.snapshot_generation ||
+          chunk.last_generation >= restore.restore_generation)
+        return false;
+      for (const ByteRange range : chunk.file_ranges) append_range(ranges, range);
+      return true;
+    });
+    undone_ranges_ = unite_ranges(undone_ranges_, ranges);
+  }
+}
+
+void UnsyncedRanges::remove_undone_ranges(const RangeList& file_ranges) {
+  if (!undone_ranges_.empty()) undone_ranges_ = subtract_ranges(undone_ranges_, file_ranges);
+}
+
+void UnsyncedRanges::remove_range(ByteRange file_range) {
+  remove_undone_ranges({file_range});
+  for (auto entry = chunks_.lower_bound(file_range.begin / kChunkSize);
+       entry != chunks_.end() && get_chunk_range(entry->first).begin < file_range.end;) {
+    RangeList& ranges = entry->second.file_ranges;
+    ranges = subtract_ranges(ranges, {file_range});
+    entry = ranges.empty() ? chunks_.erase(entry) : std::next(entry);
+  }
+}
+
 RangeList UnsyncedRanges::get_ranges() const {
   RangeList ranges;
   for (const auto& [index, chunk] : chunks_) {

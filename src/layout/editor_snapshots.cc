@@ -11,6 +11,7 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxChangedRangeCount = 16;
+constexpr size_t kMaxRecordedRestoreCount = 8;
 
 }  // namespace
 
@@ -101,6 +102,13 @@ Status LayoutEditor::restore_retained_snapshot(bool are_chunks_checked, bool is_
   }
   if (is_dry_run) return {};
 
+  std::vector<DiscardedGenerations>& discarded = layout_.discarded_generations;
+  discarded.push_back({snapshot.generation, generation});
+  if (discarded.size() > kMaxRecordedRestoreCount) {
+    discarded[1].snapshot_generation =
+        std::min(discarded[0].snapshot_generation, discarded[1].snapshot_generation);
+    discarded.erase(discarded.begin());
+  }
   layout_.data_generation = generation;
   layout_.size = snapshot.size;
   layout_.truncating_session_id = {};

@@ -88,6 +88,14 @@ enum class FailedSave : uint8_t {
 // A truncation to at most this size replaces the file. SQLite resets its -shm file by one to 3 bytes.
 inline constexpr uint64_t kMaxReplacingTruncationSize = 3;
 
+// The changes that a restore of the retained snapshot has undone. Both bounds are exclusive.
+struct DiscardedGenerations {
+  Generation snapshot_generation = 0;
+  Generation restore_generation = 0;
+
+  bool operator==(const DiscardedGenerations&) const = default;
+};
+
 // Only LayoutEditor changes it.
 struct FileLayout {
   uint64_t size = 0;
@@ -110,6 +118,8 @@ struct FileLayout {
   bool is_receiving_chunks = false;
   FailedSave failed_save = FailedSave::kNone;
   Generation replacement_generation = 0;  // After the last change that replaced all contents.
+  // Oldest first. The first entry of a full list also covers all earlier restores.
+  std::vector<DiscardedGenerations> discarded_generations;
 
   bool operator==(const FileLayout&) const = default;
 };

@@ -19,7 +19,10 @@ Attributes get_attributes(const Inode& inode) {
       .access_time = inode.access_time,
       .modification_time = inode.modification_time,
       .change_time = inode.change_time,
-      .allocated_bytes = get_allocated_bytes(inode.contents.layout),
+      // Programs such as tar do not read a file without blocks, and would miss its error.
+      .allocated_bytes = inode.contents.layout.failed_save == FailedSave::kMappedStores
+                             ? inode.contents.layout.size
+                             : get_allocated_bytes(inode.contents.layout),
       .data_generation = inode.contents.layout.data_generation,
       .device_number = inode.device_number,
   };

@@ -63,6 +63,18 @@ struct ChangeContentsReply {
       false;  // Only for a commit: by all damage that the shard knows, the file has no lost byte.
 };
 
+// A truncation or hole punch that affects no saved byte changes only the time, as utimensat(2) does.
+struct ContentVersion {
+  Generation generation = 0;
+  WallTime modification_time;
+
+  bool operator==(const ContentVersion&) const = default;
+};
+
+inline ContentVersion get_content_version(const Attributes& attributes) {
+  return {attributes.data_generation, attributes.modification_time};
+}
+
 // A mutation that applies `write`. One with no chunks, no truncation and no larger size changes no time.
 // Errors: kGrantClosed and kConflict, after which the writer stores the bytes again with new blob ids.
 // After kConflict it first fetches the layout. kGrantClosed is also for a blob on a failed or draining
@@ -84,9 +96,9 @@ struct CommitWriteRequest {
   std::optional<WallTime> write_time;
   std::optional<Link> required_link;  // For a put: kStaleHandle unless the inode still has this name.
   // If not zero, each byte was written under a range lease of this incarnation of the session. If that has
-  // ended, the commit is kIo unless the file has `lease_generation` and no other session has it open.
+  // ended, the commit is kIo unless the file has `lease_version` and no other session has it open.
   uint64_t lease_incarnation = 0;
-  Generation lease_generation = 0;
+  ContentVersion lease_version;
 };
 
 // Sets the times of `file`, an inode or its attributes. Both change even if the writer's clock is behind.

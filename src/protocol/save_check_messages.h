@@ -2,6 +2,7 @@
 
 // The request with which a sync, a close or an upload confirms bytes that it committed earlier.
 
+#include "layout/file_layout.h"
 #include "layout/ranges.h"
 #include "protocol/session_messages.h"
 
@@ -15,7 +16,8 @@ struct CheckSavedRangesReply {
   RangeList lost_ranges;  // File offsets.
   // Why the chunk at `end_offset` does not meet them yet. Absent if the shard has only ended a page.
   std::optional<Error> obstacle;
-  bool is_file_intact = false;  // All of its bytes meet them, so the other fields are not set.
+  bool is_file_intact = false;  // All of its bytes meet them, so the fields above are not set.
+  std::vector<DiscardedGenerations> discarded_generations;  // Of the layout.
 };
 
 // Checks `ranges` in the file's present layout. With SyncMode::kImmediate, the targets of their blobs must

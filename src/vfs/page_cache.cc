@@ -573,6 +573,7 @@ Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain d
   // Small integers in a new file leave hundreds of ranges in each page, which are slow to commit.
   if (ranges.size() <= 1 || ranges.size() <= data.size() / kMinBytesPerRange ||
       !co_await write_merged_ranges(file, *state, offset, data, ranges)) {
+    if (count_bytes(ranges) < data.size()) file.record_dirty_pages({offset, offset + data.size()});
     for (const ByteRange range : ranges) {
       RIDGE_CO_TRY(co_await file.write(range.begin, data.slice(range.begin - offset, range.size()),
                                        WriteSource::kMapping));

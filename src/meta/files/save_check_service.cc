@@ -89,6 +89,7 @@ Status SaveCheckService::assess_page(RequestContext& context, const CheckSavedRa
   const ClusterMap* map = &tracker.update_map(context.transaction);
   const bool is_immediate = layout.sync_mode == SyncMode::kImmediate;
   assessment = {.is_immediate = is_immediate};
+  assessment.reply.discarded_generations = layout.discarded_generations;
   assessment.reply.is_file_intact =
       !is_immediate && !request.should_be_readable && state_.is_known_intact(layout);
   if (assessment.reply.is_file_intact) return {};

@@ -51,7 +51,7 @@ Status check_commit_order(Shard& shard, RequestContext& context, const Inode& in
   const bool has_other_open = std::ranges::any_of(
       shard.get_opens().list_sessions(inode.id),
       [&](SessionId id) { return id != context.session_id && shard.is_session_alive(id); });
-  if (!has_other_open && layout.data_generation == request.lease_generation) {
+  if (!has_other_open && get_content_version(get_attributes(inode)) == request.lease_version) {
     RIDGE_RECORD_BRANCH("commit accepted after the end of its range lease");
     return {};
   }

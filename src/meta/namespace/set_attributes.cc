@@ -54,6 +54,10 @@ bool changes_permissions(const AttributeChange& change) {
 
 Result<InodeReply> store_changed_inode(Namespace& services, RequestContext& context,
                                        const SetAttributesRequest& request, Inode& inode) {
+  // The commit of an earlier write would replace the time, clear the set-id bits, or lack permission.
+  if (inode.type == FileType::kRegular &&
+      (request.change.modification_time || changes_permissions(request.change)))
+    RIDGE_TRY(recall_range_leases(services.shard, context, inode.id, {0, kMaxFileSize}));
   if (const std::optional<uint64_t> size = request.change.size) {
     if (!request.change.is_extension_only)
       RIDGE_TRY(recall_range_leases(services.shard, context, inode.id, {*size, kMaxFileSize}));

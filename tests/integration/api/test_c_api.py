@@ -3,7 +3,8 @@
 import subprocess
 from collections.abc import Callable
 
-from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Cluster
+import pytest
+from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, SOURCE_DIRECTORY, Cluster
 
 
 def run_test_program(cluster: Cluster, directory: str, test_filter: str) -> None:
@@ -51,3 +52,13 @@ def test_exit_saves_buffered_writes_or_flags_their_file(start_cluster):
                        env=cluster.environment, timeout=COMMAND_TIMEOUT_S)
     assert cluster.read_file("/file") == b"n" * (3 << 20)
     assert [row["path"] for row in cluster.run_json("lost", "list", exit_code=None)] == ["/limited/file"]
+
+
+@pytest.mark.parametrize("options", [(), ("--tls",)], ids=["plain", "tls"])
+def test_exit_saves_the_writes_of_handlers_from_before_dlopen(start_cluster, tmp_path, options):
+    cluster = start_cluster(*options, storage_count=2)
+    subprocess.run(["clang-19", "-I", SOURCE_DIRECTORY / "include", "-o", tmp_path / "program",
+                    SOURCE_DIRECTORY / "tests/integration/api/plugin_program.c"], check=True)
+    subprocess.run([tmp_path / "program", BUILD_DIRECTORY / "lib/libridge.so", "/file"], check=True,
+                   env=cluster.environment, timeout=COMMAND_TIMEOUT_S)
+    assert cluster.read_file("/file") == b"body,footer,footer"

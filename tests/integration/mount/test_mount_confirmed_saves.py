@@ -1,5 +1,6 @@
 """cp, fsync and close do not confirm lost bytes, nor unprotected ones with immediate sync."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -61,6 +62,53 @@ def test_close_by_a_child_does_not_hide_a_later_loss(start_cluster):
         wait_until(lambda: cluster.get_layout("/file")["lost"], "the file is lost")
         assert run_statement(writer, "os.fsync(descriptor)") == "Input/output error"
         assert run_statement(writer, "os.close(descriptor)") == "Input/output error"
+
+
+def wipe_servers(cluster, servers):
+    cluster.run_local("wipe", *servers)
+    cluster.run_local("start", *servers)
+    wait_until(lambda: cluster.get_layout("/file")["lost"], "the file is lost")
+    cluster.run("repair", "wait", exit_code=None)
+
+
+@pytest.mark.parametrize("replacement", ["os.pwrite(descriptor, b'y' * 8191, 1)",
+                                         "os.ftruncate(descriptor, 1)"], ids=["write", "truncate"])
+def test_sync_fails_after_a_restore_until_the_bytes_are_replaced(start_cluster, replacement):
+    cluster = start_cluster(storage_count=4)
+    directory = cluster.mount()
+    with contextlib.ExitStack() as stack:
+        servers = {}
+        # The new bytes can be on the server of the stale mirror, whose loss would leave nothing to restore.
+        while servers.get("in-sync") == servers.get("stale"):
+            stack.close()
+            cluster.run("resync", "resume")
+            cluster.write_file("/file", b"o" * 8192)
+            cluster.wait_for_resync()
+            cluster.run("resync", "pause")
+            writer = stack.enter_context(start_python(WRITER_SOURCE, directory / "file"))
+            save_in_background(cluster, writer, 8192)
+            mirrors = cluster.get_layout("/file")["mirrors"]
+            servers = {mirror["state"]: mirror["servers"] for mirror in mirrors}
+        wipe_servers(cluster, servers["in-sync"])
+        cluster.run("lost", "restore", "ridge:/file")
+        assert run_statement(writer, "os.close(os.dup(descriptor))") == "Input/output error"
+        assert run_statement(writer, "os.fsync(descriptor)") == "Input/output error"
+        assert run_statement(writer, f"{replacement}; os.fsync(descriptor)") == "Input/output error"
+        assert run_statement(writer, "os.pwrite(descriptor, b'y', 0); os.fsync(descriptor)") == "ok"
+    assert set(cluster.read_file("/file")) == set(b"y")
+
+
+def test_msync_does_not_confirm_a_store_that_equals_lost_bytes(start_cluster):
+    cluster = start_cluster(storage_count=3)
+    cluster.run("policy", "set", "ridge:/", "-N", 1)
+    cluster.write_file("/file", b"same")
+    with start_python(WRITER_SOURCE, cluster.mount() / "file") as writer:
+        map_file = "import mmap; mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 4); mapping[0]"
+        assert run_statement(writer, map_file) == "ok"
+        assert run_statement(writer, "mapping[:] = b'same'; mapping.flush()") == "ok"
+        wipe_servers(cluster, list_servers(cluster, "/file"))
+        # The store gives SIGBUS, and no output, if the kernel has evicted the page.
+        assert run_statement(writer, "mapping[:] = b'same'; mapping.flush()") in ("Input/output error", "")
 
 
 @pytest.mark.parametrize("call", ["fsync", "close"])

@@ -81,6 +81,22 @@ def test_stores_that_only_close_reports_fail_reads_until_a_dismissal(shared_clus
     assert run_script(LOAD_SCRIPT, path).stdout == "111\n"
 
 
+@pytest.mark.parametrize("command", [("cp", "file", "{}"), ("cp", "--sparse=always", "file", "{}"),
+                                     ("mv", "file", "{}"), ("tar", "--sparse", "-cf", "{}", "file")],
+                         ids=["cp", "sparse-cp", "mv", "tar"])
+def test_sparse_copy_fails_after_lost_stores(shared_cluster, store_directory, path, tmp_path, command):
+    path.touch()
+    os.truncate(path, 1 << 19)
+    run_script(STORE_SCRIPT.format(report="os._exit(0)"), path)
+    wait_until(lambda: shared_cluster.get_layout(f"{store_directory}/file").get("failed_save")
+               == "mapped-stores", "the release has raised the flag")
+    result = subprocess.run([word.format(tmp_path / "copy") for word in command], cwd=path.parent,
+                            capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
+    assert result.returncode != 0 and "Input/output error" in result.stderr
+    with open(path, "rb") as file, pytest.raises(OSError, match="Input/output error"):
+        os.lseek(file.fileno(), 0, os.SEEK_DATA)
+
+
 def test_saved_write_replaces_discarded_stores(path):
     path.write_bytes(b"o" * 8192)
     report = """with contextlib.suppress(OSError):

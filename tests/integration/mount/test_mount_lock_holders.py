@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -137,6 +138,17 @@ def test_refused_store_is_marked_over_a_save_that_preceded_the_lock(start_cluste
     assert (b"/data" in cluster.run("lost", "list", exit_code=None).stdout) != is_saved
 
 
+def start_mounts(stack, cluster, directory, mount_count):
+    """Returns the process id of each mount point. `stack` unmounts them."""
+    process_ids = {}
+    for index in range(mount_count):
+        mount_point = directory / f"mount-{index}"
+        mount_point.mkdir()
+        stack.callback(subprocess.run, ["fusermount3", "-u", "-z", mount_point], capture_output=True)
+        process_ids[mount_point] = mount_in_foreground(cluster, mount_point).pid
+    return process_ids
+
+
 @pytest.mark.slow
 def test_fence_ends_with_the_close_of_a_lost_lock(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=2)
@@ -145,21 +157,41 @@ def test_fence_ends_with_the_close_of_a_lost_lock(start_cluster, tmp_path):
     for name in ("lock", "data"):
         (directory / name).write_bytes(b"init")
     source = f"descriptor = open_lock_file(); fcntl.flock(descriptor, fcntl.LOCK_SH); {MAP}; mapping[0]"
-    calls = ["mapping[0]", "open('data').read()", "open('output', 'w')", "os.mkdir('job/output')"]
+    calls = ["mapping[0]", "open('data').read()", "open('output', 'w')"] * 3 + ["os.mkdir('job/output')"]
     with contextlib.ExitStack() as stack:
-        mount_ids, holders = [], []
-        for index, call in enumerate(calls):
-            mount_point = tmp_path / f"mount-{index}"
-            mount_point.mkdir()
-            mount_process = mount_in_foreground(cluster, mount_point)
-            stack.callback(mount_process.terminate)
-            mount_ids.append(mount_process.pid)
+        mount_ids, holders = start_mounts(stack, cluster, tmp_path, len(calls)), []
+        for mount_point, call in zip(mount_ids, calls):
             holders.append(stack.enter_context(start_python(HOLDER_SCRIPT, mount_point, "flock", source,
                                                             f"os.close(descriptor); {call}; print('done')")))
         assert all(holder.stdout.readline() == "ready\n" for holder in holders)
-        with pause_processes(*mount_ids), open(directory / "lock") as lock_file:
+        with pause_processes(*mount_ids.values()), open(directory / "lock") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
         assert [holder.communicate("\n")[0] for holder in holders] == ["done\n"] * len(calls)
+
+
+@pytest.mark.slow
+def test_close_of_a_lost_lock_hides_no_unsaved_write(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2)
+    directory = cluster.mount()
+    cases = [(kind, name) for kind in ("flock", "posix") for name in ("lock", "data")]
+    write_and_close = ("os.pwrite(writer, b'late', 0); os.close(descriptor);"
+                       "writer == descriptor or os.close(writer)")
+    with contextlib.ExitStack() as stack:
+        mount_ids, holders = start_mounts(stack, cluster, tmp_path, len(cases)), []
+        for mount_point, (kind, name) in zip(mount_ids, cases):
+            (directory / mount_point.name).mkdir()
+            for file_name in ("lock", "data"):
+                (directory / mount_point.name / file_name).write_bytes(b"init")
+            source = f"{LOCK}; writer = " + ("descriptor" if name == "lock" else "os.open('data', os.O_RDWR)")
+            holders.append(stack.enter_context(start_python(HOLDER_SCRIPT, mount_point / mount_point.name,
+                                                            kind, source, write_and_close)))
+        assert all(holder.stdout.readline() == "ready\n" for holder in holders)
+        with pause_processes(*mount_ids.values()):
+            for mount_point, (kind, _) in zip(mount_ids, cases):
+                with open_descriptor(directory / mount_point.name / "lock", os.O_RDWR) as descriptor:
+                    take_lock(descriptor, kind)
+        assert [holder.communicate("\n")[0] for holder in holders] == ["EIO\n"] * len(cases)
+    assert {path.read_bytes() for path in directory.glob("mount-*/*")} == {b"init"}
 
 
 @pytest.mark.parametrize("kind, release", [

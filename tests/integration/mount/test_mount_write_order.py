@@ -11,10 +11,26 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from api.api_environment import ridgefs
-from mount_support import expect_error, mount_in_foreground, open_descriptor, pause_processes
+from mount_support import (expect_error, mount_in_foreground, open_descriptor, pause_processes, run_program,
+                           start_python)
 
 MIB = 1 << 20
 CONTENT_LEASE_WAIT_S = 3
+OPEN_RELEASE_WAIT_S = 8
+EXPIRING_WRITER_SCRIPT = """
+import errno, os, sys
+descriptor = os.open(sys.argv[1], os.O_WRONLY)
+size = os.fstat(descriptor).st_size
+print("opened", flush=True)
+input()
+os.pwrite(descriptor, b"late", size)
+print("written", flush=True)
+input()
+try:
+    os.fsync(descriptor)
+except OSError as error:
+    print(errno.errorcode[error.errno])
+"""
 
 
 @contextlib.contextmanager
@@ -68,6 +84,20 @@ def test_truncation_by_path_replaces_an_unsaved_write(directories):
         file.write(b"abcd")
         os.truncate(directories[1] / "file", 2)
     assert (directories[0] / "file").read_bytes() == b"ab"
+
+
+def test_assigned_time_replaces_that_of_an_unsaved_write(directories):
+    with open(directories[0] / "file", "wb", 0) as file:
+        file.write(b"data")
+        os.utime(directories[1] / "file", (10**9, 10**9))
+    assert (directories[1] / "file").stat().st_mtime == 10**9
+
+
+def test_mode_change_follows_an_unsaved_write(directories):
+    with open(directories[0] / "file", "wb", 0) as file:
+        file.write(b"data")
+        (directories[1] / "file").chmod(0o444)
+        assert (directories[1] / "file").read_bytes() == b"data"
 
 
 def test_append_follows_an_unsaved_write(directories):
@@ -248,6 +278,36 @@ def test_expired_mount_saves_only_the_files_that_nobody_has_changed(shared_clust
         with contextlib.suppress(OSError):
             os.close(changed)
     assert [(directories[1] / path.name).read_bytes() for path in paths] == [b"\0", b"kept", b"data"]
+
+
+@pytest.mark.slow
+def test_expired_write_fails_after_a_change_that_kept_the_saved_bytes(shared_cluster, directories,
+                                                                      mount_point):
+    changes = {"truncate": lambda path: os.truncate(path, len(b"header")),
+               "empty": lambda path: path.write_bytes(b""),
+               "punch": lambda path: run_program("fallocate", "--punch-hole", "-o", "6", "-l", "4", path),
+               "utime": lambda path: os.utime(path, (10**9, 10**9))}
+    saved_contents = {name: b"" if name == "empty" else b"header" for name in changes}
+    process = mount_in_foreground(shared_cluster, mount_point)
+    for name, contents in saved_contents.items():
+        (directories[1] / name).write_bytes(contents)
+    with contextlib.ExitStack() as stack:
+        # A child of this process would close the descriptors, which waits for the paused mount.
+        writers = {name: stack.enter_context(start_python(EXPIRING_WRITER_SCRIPT,
+                                                          mount_point / directories[0].name / name))
+                   for name in changes}
+        assert all(writer.stdout.readline() == "opened\n" for writer in writers.values())
+        for writer in writers.values():
+            print(file=writer.stdin, flush=True)
+        assert all(writer.stdout.readline() == "written\n" for writer in writers.values())
+        with pause_processes(process.pid):
+            for name, change_file in changes.items():
+                change_file(directories[1] / name)
+            # The last close on the other mount must reach the shard, or its open would refuse the writes.
+            time.sleep(OPEN_RELEASE_WAIT_S)
+        outputs = {name: writer.communicate("\n")[0] for name, writer in writers.items()}
+    assert {name: (directories[1] / name).read_bytes() for name in changes} == saved_contents
+    assert outputs == dict.fromkeys(changes, "EIO\n")
 
 
 @pytest.mark.parametrize("header_size", [8, 2 * MIB])

@@ -236,5 +236,22 @@ SIMULATION_TEST_F(FailedSave, FollowsASplitMirrorAndEndsWithTheName) {
   EXPECT_OK(co_await check_consistency());
 }
 
+SIMULATION_TEST_F(FailedSave, FlagsTheWritesThatWereQueuedBehindATruncation) {
+  CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
+  CO_ASSERT_ASSIGN(OpenFile other_handle, co_await open_second_handle());
+  CO_ASSERT_OK(co_await file->write(2, to_chain("xx")));
+  TaskGroup tasks;
+  tasks.spawn(run_storage_outage());
+  std::optional<Status> truncation;
+  tasks.spawn(store_result(other_handle.truncate(0), truncation));
+  CO_ASSERT_OK(co_await file->write(0, to_chain("later")));
+  if (get_random_index(2) == 0) file.reset();
+  co_await tasks.join();
+  file.reset();
+
+  EXPECT_THAT(co_await list_flagged_files(), ElementsAre("/a"));
+  EXPECT_TRUE(has_bytes(co_await other_handle.read(0, 10), ""));
+}
+
 }  // namespace
 }  // namespace ridge

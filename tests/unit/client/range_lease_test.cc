@@ -56,7 +56,7 @@ class RangeLeasing : public ClientFixture {
   Task<> run_paused_mount(std::string data, std::function<Task<>(Mount&)> resume_calls) {
     CO_ASSERT_ASSIGN(auto new_client, co_await connect_client());
     Mount mount(*new_client);
-    CO_ASSERT_OK(co_await mount.open_file(in_root("file")));
+    CO_ASSERT_OK(co_await mount.open_file(paused_link));
     CO_ASSERT_OK(co_await mount.write_bytes(0, data));
     // The pause can begin at any stage of the background save.
     co_await sleep_for(get_random_duration(0ms, max_pause_delay));
@@ -94,6 +94,7 @@ class RangeLeasing : public ClientFixture {
 
   Event other_writes_finished;
   std::shared_ptr<SimulatedProcess> paused_process;
+  Link paused_link = in_root("file");
   Status close_status;  // Of the paused mount.
   Duration max_pause_delay = 1ms;
   Event write_buffered;
@@ -487,6 +488,39 @@ TEST(RangeLeaseIndex, IgnoresTheReleaseOfAnEarlierOpen) {
   EXPECT_FALSE(table.has_exclusive_writer(kFileId));
   table.remove_writer(kFileId, kFirstSession, 2);
   EXPECT_TRUE(table.has_exclusive_writer(kFileId));
+}
+
+SIMULATION_TEST_F(RangeLeasing, AppendThatWaitsForBufferSpaceKeepsNoRecalledLease) {
+  CO_ASSERT_OK(co_await start_mounts(0));
+  CO_ASSERT_ASSIGN(const auto small_client, co_await connect_client({.write_buffer_bytes = kMiB}));
+  Mount mount(*small_client);
+  CO_ASSERT_OK(co_await mount.open_file(in_root("file")));
+  // The commit of these bytes waits for the paused mount, so they occupy the buffer until it resumes.
+  CO_ASSERT_OK(co_await client->put_file({}, in_root("other"), ByteChain()));
+  paused_link = in_root("other");
+  co_await start_paused_mount("a", nullptr);
+  CO_ASSERT_ASSIGN(OpenFile other_file, co_await small_client->open_file({}, paused_link, O_WRONLY));
+  CO_ASSERT_OK(co_await other_file.write(0, to_chain(std::string(2 * kMiB, 'x'))));
+  std::optional<Status> append_status;
+  std::optional<Status> end_write_status;
+  TaskGroup calls;
+  calls.spawn(store_result(mount.append_bytes("append"), append_status));
+  calls.spawn(store_result(mount.write_at_end("end"), end_write_status));
+
+  // Its recall is answered although both calls wait.
+  Mount other_mount(*other_client);
+  CO_ASSERT_OK(co_await other_mount.open_file(in_root("file")));
+  CO_ASSERT_OK(co_await other_mount.write_bytes(kFileSize, "buffered"));
+  CO_ASSERT_OK(co_await other_mount.file->sync());
+  EXPECT_FALSE(append_status || end_write_status);
+  co_await resume_mount();
+  co_await calls.join();
+  EXPECT_OK(*append_status);
+  EXPECT_ERROR(*end_write_status, ErrorCode::kInterrupted);
+  EXPECT_OK(co_await mount.close_file());
+  EXPECT_OK(co_await other_mount.close_file());
+  CO_ASSERT_ASSIGN(const FileContents saved, co_await get_contents());
+  EXPECT_EQ(saved.data.to_string(), contents + "bufferedappend");
 }
 
 }  // namespace
