@@ -23,3 +23,12 @@ An offer expires after 0.5 s, and an entry 0.5 s after its 5 s poll. A mount rem
 
 - A handover still visits each distinct range that has waiters, and each held lock, in memory.
 - Each waiter still polls every 5 s.
+
+## Measurement
+
+One turn for each mount, in single runs at a load of 90 on 32 cores. The figures are the metadata node's CPU time for each handover.
+
+| Mounts | 0.4.0 | Now |
+| --- | --- | --- |
+| 20 | 1.32 ms | 1.04 ms |
+| 160 | 5.94 ms | 1.44 ms |
