@@ -110,6 +110,17 @@ Task<Status> create_parents(ClientThread& thread, const std::string& path) {
   co_return {};
 }
 
+// Runs `operation`, as run_on_assumed_link() describes it, on the last component of `path`.
+template <typename T, typename Operation>
+Task<Result<T>> run_on_link(ClientThread& thread, const std::string& path, Operation operation) {
+  Client& client = thread.get_client();
+  const Credentials& credentials = thread.get_credentials();
+  if (auto result = co_await run_on_assumed_link<T>(client.get_namespace(), credentials, path, operation))
+    co_return std::move(*result);
+  RIDGE_CO_ASSIGN(Link link, co_await client.resolve_link(credentials, path));
+  co_return co_await operation(credentials, std::move(link));
+}
+
 // For a path with a trailing slash. It does not follow a symbolic link.
 Task<Status> require_directory(ClientThread& thread, const Link& link) {
   RIDGE_CO_ASSIGN(const InodeReply reply, co_await thread.get_client().get_namespace().lookup_entry(
@@ -286,9 +297,10 @@ Task<Status> PathRequest::make_directory(ClientThread& thread) {
     attributes = export_attributes(created);
     co_return {};
   }
-  RIDGE_CO_ASSIGN(const Link link, co_await client.resolve_link(credentials, path_));
-  RIDGE_CO_ASSIGN(const InodeReply reply, co_await client.get_namespace().make_directory(
-                                              credentials, link.directory_id, link.name, mode));
+  const auto create = [&](const Credentials& user, Link link) {
+    return client.get_namespace().make_directory(user, link.directory_id, std::move(link.name), mode);
+  };
+  RIDGE_CO_ASSIGN(const InodeReply reply, co_await run_on_link<InodeReply>(thread, path_, create));
   attributes = export_attributes(reply.attributes);
   co_return {};
 }
@@ -296,10 +308,14 @@ Task<Status> PathRequest::make_directory(ClientThread& thread) {
 Task<Status> PathRequest::remove_entry(ClientThread& thread) {
   NamespaceClient& names = thread.get_client().get_namespace();
   const Credentials& credentials = thread.get_credentials();
-  RIDGE_CO_ASSIGN(const Link link, co_await thread.get_client().resolve_link(credentials, path_));
-  if (request_.operation == RIDGE_REMOVE_DIRECTORY) {
-    co_return co_await names.remove_directory(credentials, link.directory_id, link.name);
+  const bool is_directory = request_.operation == RIDGE_REMOVE_DIRECTORY;
+  if (is_directory || (!path_.ends_with('/') && !has_flag(RIDGE_RECURSIVE))) {
+    co_return co_await run_on_link<void>(thread, path_, [&](const Credentials& user, const Link& link) {
+      return is_directory ? names.remove_directory(user, link.directory_id, link.name)
+                          : names.unlink(user, link.directory_id, link.name);
+    });
   }
+  RIDGE_CO_ASSIGN(const Link link, co_await thread.get_client().resolve_link(credentials, path_));
   if (path_.ends_with('/')) RIDGE_CO_TRY(co_await require_directory(thread, link));
   if (!has_flag(RIDGE_RECURSIVE)) co_return co_await names.unlink(credentials, link.directory_id, link.name);
   Status first_failure;
@@ -314,6 +330,17 @@ Task<Status> PathRequest::remove_entry(ClientThread& thread) {
 Task<Status> PathRequest::rename_entry(ClientThread& thread) {
   Client& client = thread.get_client();
   const Credentials& credentials = thread.get_credentials();
+  const RenameMode mode = has_flag(RIDGE_EXCLUSIVE) ? RenameMode::kNoReplace : RenameMode::kReplace;
+  NamespaceClient& names = client.get_namespace();
+  if (auto assumed = has_flag(RIDGE_KEEP_REFERENT) ? std::nullopt : assume_link(names, new_path_)) {
+    Credentials user = credentials;
+    user.assumed_path = std::move(assumed->path);
+    const auto rename = [&](const Credentials& validated_user, Link source) {
+      return names.rename(validated_user, std::move(source), assumed->link, mode);
+    };
+    if (const auto status = co_await run_on_assumed_link<void>(names, std::move(user), path_, rename))
+      co_return *status;
+  }
   RIDGE_CO_ASSIGN(const Link source, co_await client.resolve_link(credentials, path_));
   if (path_.ends_with('/') || new_path_.ends_with('/'))
     RIDGE_CO_TRY(co_await require_directory(thread, source));
@@ -326,9 +353,7 @@ Task<Status> PathRequest::rename_entry(ClientThread& thread) {
   if (has_flag(RIDGE_KEEP_REFERENT))
     RIDGE_CO_TRY(
         co_await check_rename_keeps_referent(client.get_namespace(), credentials, source, *destination));
-  co_return co_await client.get_namespace().rename(
-      credentials, source, *destination,
-      has_flag(RIDGE_EXCLUSIVE) ? RenameMode::kNoReplace : RenameMode::kReplace);
+  co_return co_await names.rename(credentials, source, *destination, mode);
 }
 
 }  // namespace ridge

@@ -32,6 +32,7 @@ constexpr auto kErrorMappings = std::to_array<ErrorMapping>({
     {ErrorCode::kRefused, EPERM},
     {ErrorCode::kNoSpace, ENOSPC},
     {ErrorCode::kQuotaExceeded, EDQUOT},
+    {ErrorCode::kStalePath, ESTALE},
     {ErrorCode::kWouldBlock, EAGAIN},
     {ErrorCode::kInterrupted, EINTR},
     {ErrorCode::kStaleHandle, ESTALE},

@@ -45,6 +45,7 @@ enum class ErrorCode : uint8_t {
   kDataUnavailable,  // No reachable blob holds the current bytes.
   kWrongShard,       // The name belongs to another partition of its directory. Nothing was changed.
   kQuotaExceeded,    // EDQUOT. Nothing was changed.
+  kStalePath,        // A cached directory of the path may be outdated. Nothing was changed.
 };
 
 struct Error {

@@ -91,13 +91,23 @@ class Client::Implementation {
     co_return co_await create_handle(credentials, options, (flags & O_TRUNC) != 0, co_await request);
   }
 
-  // Runs `operation`, a function from Link to Task<Result<T>>, on the file that `path` leads to.
+  // Runs `operation`, a function from Credentials and Link to Task<Result<T>>, on the file that `path` leads
+  // to. An outdated cache repeats the operation, so one that stores over a chunk, `upload_size`, does not use
+  // it.
   template <typename T, typename Operation>
-  Task<Result<T>> run_on_path(const Credentials& credentials, const std::string& path, Operation operation) {
+  Task<Result<T>> run_on_path(const Credentials& credentials, const std::string& path, Operation operation,
+                              uint64_t upload_size = 0) {
     if (is_directory_path(path)) co_return make_error(ErrorCode::kIsDirectory, "{}: names a directory", path);
+    if (upload_size <= kChunkSize) {
+      std::optional<Result<T>> result =
+          co_await run_on_assumed_link<T>(context.names, credentials, path, operation);
+      if (result && *result) co_return std::move(*result);
+      if (result && !result->has_error_code(ErrorCode::kSymlinkLoop))
+        co_return add_context(result->error(), path);
+    }
     Result<Link> link = co_await resolver.resolve_link(credentials, path);
     for (bool has_followed_symlink = false; link; has_followed_symlink = true) {
-      Result<T> result = co_await operation(std::move(*link));
+      Result<T> result = co_await operation(credentials, std::move(*link));
       if (result) co_return result;
       if (has_followed_symlink || result.error().code != ErrorCode::kSymlinkLoop) {
         co_return add_context(result.error(), path);
@@ -173,7 +183,9 @@ Task<Result<Attributes>> Client::put_file(Credentials credentials, Link link, By
 Task<Result<Attributes>> Client::put_file(Credentials credentials, std::string path, ByteChain data,
                                           PutOptions options) {
   co_return co_await implementation_->run_on_path<Attributes>(
-      credentials, path, [&](Link link) { return put_file(credentials, std::move(link), data, options); });
+      credentials, path,
+      [&](const Credentials& user, Link link) { return put_file(user, std::move(link), data, options); },
+      data.size());
 }
 
 Task<Result<Attributes>> Client::put_file(Credentials credentials, Link link, FileSource source,
@@ -190,7 +202,9 @@ Task<Result<Attributes>> Client::put_file(Credentials credentials, Link link, Fi
 Task<Result<Attributes>> Client::put_file(Credentials credentials, std::string path, FileSource source,
                                           PutOptions options) {
   co_return co_await implementation_->run_on_path<Attributes>(
-      credentials, path, [&](Link link) { return put_file(credentials, std::move(link), source, options); });
+      credentials, path,
+      [&](const Credentials& user, Link link) { return put_file(user, std::move(link), source, options); },
+      source.size);
 }
 
 void Client::add_policy_hint(const Attributes& directory) {
@@ -217,7 +231,8 @@ Task<Result<FileContents>> Client::get_file(Credentials credentials, Link link, 
 
 Task<Result<FileContents>> Client::get_file(Credentials credentials, std::string path, ByteRange range) {
   co_return co_await implementation_->run_on_path<FileContents>(
-      credentials, path, [&](Link link) { return get_file(credentials, std::move(link), range); });
+      credentials, path,
+      [&](const Credentials& user, Link link) { return get_file(user, std::move(link), range); });
 }
 
 Task<> Client::prefetch_file(Credentials credentials, InodeReply reply) {
@@ -262,8 +277,8 @@ Task<Result<OpenFile>> Client::open_file(Credentials credentials, Link link, int
 
 Task<Result<OpenFile>> Client::open_file(Credentials credentials, std::string path, int flags,
                                          uint32_t mode) {
-  const auto open_link = [&](Link link) {
-    return implementation_->open_link(credentials, flags, mode, std::move(link));
+  const auto open_link = [&](const Credentials& user, Link link) {
+    return implementation_->open_link(user, flags, mode, std::move(link));
   };
   RIDGE_CO_ASSIGN(auto handle, co_await implementation_->run_on_path<std::unique_ptr<OpenFile::Handle>>(
                                    credentials, path, open_link));

@@ -169,6 +169,9 @@ Task<Result<std::optional<Attributes>>> FilePutter::put_file(const Credentials& 
   const Result<FileLayout>& layout = hint->get_value();
   if (!layout) {
     hints_.erase(link.directory_id);
+    // No request has validated the path yet.
+    if (!credentials.assumed_path.empty() && !is_shard_outage(layout.error().code))
+      co_return Error{ErrorCode::kStalePath, layout.error().message};
     co_return layout.error();
   }
   if (get_data_size(source) > get_max_commit_chunk_count(*layout, kMaxPutChunkCount) * kChunkSize)

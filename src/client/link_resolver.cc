@@ -7,8 +7,6 @@
 namespace ridge {
 namespace {
 
-constexpr size_t kMaxGuessCount = 16384;
-
 // Returns the length of the part of `path` before its last name.
 size_t get_directory_length(std::string_view path) { return path.rfind('/') + 1; }
 
@@ -59,9 +57,9 @@ Task<Result<std::optional<InodeId>>> LinkResolver::walk_directories(const Creden
     std::vector<Task<Result<InodeReply>>> lookups;
     for (const std::string& name : std::span(components).subspan(index)) {
       lookups.push_back(names_.lookup_entry(credentials, parent_ids.back(), name));
-      const auto guess = guessed_directories_.find({parent_ids.back(), name});
-      if (guess == guessed_directories_.end()) break;
-      parent_ids.push_back(guess->second);
+      const std::optional<InodeId> guess = names_.get_directories().find_directory(parent_ids.back(), name);
+      if (!guess) break;
+      parent_ids.push_back(*guess);
     }
     const std::vector<Result<InodeReply>> replies = co_await when_all(std::move(lookups));
     for (size_t step = 0; step < replies.size() && parent_ids[step] == directory_id; ++step, ++index) {
@@ -69,8 +67,6 @@ Task<Result<std::optional<InodeId>>> LinkResolver::walk_directories(const Creden
       RIDGE_CO_TRY(replies[step]);
       const Attributes& entry = replies[step]->attributes;
       if (entry.type != FileType::kDirectory) co_return std::optional<InodeId>();
-      if (guessed_directories_.size() >= kMaxGuessCount) guessed_directories_.clear();
-      guessed_directories_[{directory_id, components[index]}] = entry.inode_id;
       directory_id = entry.inode_id;
     }
   }

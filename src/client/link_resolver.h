@@ -12,7 +12,7 @@ namespace ridge {
 // Resolves the directories of paths. Calls for one directory share a resolution only if it starts after all
 // of them, so that each result is as current as that of its own lookups would be.
 //
-// It remembers the inodes of directories, but only to send the lookups of all components at once: every
+// It uses the DirectoryCache only to send the lookups of all components at once: every
 // component is still looked up, and the lookups after a wrong guess are discarded.
 class LinkResolver {
  public:
@@ -32,7 +32,6 @@ class LinkResolver {
 
   NamespaceClient& names_;
   absl::flat_hash_map<ResolutionKey, std::shared_ptr<Resolution>> unstarted_resolutions_;
-  absl::flat_hash_map<std::pair<InodeId, std::string>, InodeId> guessed_directories_;  // By parent and name.
   TaskGroup tasks_;
 };
 

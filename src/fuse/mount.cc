@@ -91,6 +91,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
   RIDGE_CO_TRY(session.mount(options, dispatcher, watchdog));
   RIDGE_CO_ASSIGN(const MountIdentity identity, identify_mount(options.mount_point));
   client.get_namespace().set_mount_identity(identity);
+  inspector.set_device_id(identity.device_id);
   const LockInheritance inheritance(client.get_shard_caller(), identity.location_id,
                                     std::bind_front(may_mount_be_in_use, identity),
                                     std::bind_front(save_all_changes, std::ref(context)));

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+
+#include "fuse/mount_table.h"
 #include "runtime/real/thread_pool.h"
 #include "vfs/caller_inspector.h"
 
@@ -10,6 +13,12 @@ namespace ridge {
 class ProcInspector final : public CallerInspector {
  public:
   explicit ProcInspector(ThreadPool& memory_threads) : memory_threads_(memory_threads) {}
+
+  // Call it once the file system is mounted.
+  void set_device_id(dev_t device_id) { mount_table_.emplace(device_id); }
+
+  // path_call.cc
+  Task<std::optional<PathCall>> inspect_path_call(pid_t thread_id) override;
 
   // system_call.cc
   Task<bool> is_descriptor_stat(pid_t thread_id) override;
@@ -41,6 +50,8 @@ class ProcInspector final : public CallerInspector {
   ThreadPool& memory_threads_;
   // Reading an environment waits for a lock that the process can hold during a request to this mount.
   ThreadPool environment_threads_{4};
+  ThreadPool path_threads_{2};
+  std::optional<MountTable> mount_table_;
 };
 
 }  // namespace ridge

@@ -6,6 +6,7 @@
 #include "meta/audit_scope.h"
 #include "meta/intent_locks.h"
 #include "meta/lock_holders.h"
+#include "meta/path_validator.h"
 #include "meta/quota/quota_enforcer.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
@@ -102,9 +103,11 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
     if (caller.writable_inode_id != subject_id && caller.readable_inode_id != subject_id)
       precondition = co_await check_reachability(caller, subject_id);
   }
+  const std::vector<PathStep>& path = header.credentials.assumed_path;
   Status fence_status;
   const auto run_body = [&](RequestContext& context) -> Result<std::string> {
     RIDGE_TRY(fence_status);
+    if (!path.empty()) RIDGE_TRY(path_validator_->validate_path(context, path));
     RIDGE_TRY(precondition);
     return body(context);
   };
@@ -112,6 +115,7 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
     if (const Status admission = acknowledgement_gate_->check_admission(); !admission)
       co_return admission.error();
   }
+  if (!path.empty() && !path_validator_->is_path_loaded(path)) co_await path_validator_->load_path(path);
   if (is_mutation) co_await leadership_.wait_for_capacity();
 
   for (std::optional<TimePoint> deadline;;) {

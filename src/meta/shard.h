@@ -29,6 +29,7 @@ class AncestorChecker;
 class AuditScope;
 class IntentLocks;
 class LockHolders;
+class PathValidator;
 class QuotaEnforcer;
 class SessionTable;
 
@@ -121,6 +122,7 @@ class Shard {
   // Null before the first backup.
   AcknowledgementGate* get_acknowledgement_gate() { return acknowledgement_gate_; }
   void set_acknowledgement_gate(AcknowledgementGate& gate) { acknowledgement_gate_ = &gate; }
+  void set_path_validator(PathValidator& validator) { path_validator_ = &validator; }
 
  private:
   friend class AuditScope;
@@ -160,6 +162,7 @@ class Shard {
   std::unique_ptr<AncestorChecker> ancestor_checker_;
   std::vector<std::function<void(Transaction&)>> flush_hooks_;
   AcknowledgementGate* acknowledgement_gate_ = nullptr;
+  PathValidator* path_validator_ = nullptr;
   Status admission_status_;
   std::unique_ptr<SessionTable> sessions_;
   std::unique_ptr<LockHolders> lock_holders_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "base/ids.h"
@@ -58,6 +60,29 @@ struct LinuxCapabilities {
   bool operator==(const LinuxCapabilities&) const = default;
 };
 
+struct DirectoryPermissions {
+  uint32_t mode = 0;
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+
+  bool operator==(const DirectoryPermissions&) const = default;
+};
+
+// `Subject` is Attributes or Inode.
+template <typename Subject>
+DirectoryPermissions get_permissions(const Subject& directory) {
+  return {directory.mode, directory.user_id, directory.group_id};
+}
+
+// A directory that a client has entered without a lookup.
+struct PathStep {
+  InodeId directory_id{};
+  std::string name;  // In the previous step's directory. Empty for the directory at which a path starts.
+  std::optional<DirectoryPermissions> permissions;  // Set if the client has used them.
+};
+
+inline constexpr size_t kMaxPathStepCount = 128;
+
 // The user that a request acts for. The default is root. With Role::kUser, the key's identity replaces it.
 struct Credentials {
   uint32_t user_id = 0;
@@ -68,6 +93,11 @@ struct Credentials {
   LinuxCapabilities linux_capabilities;
   // The supplementary groups are unknown, and the caller's kernel has checked the request with them.
   bool has_prechecked_groups = false;
+  // The directories through which the user has reached the `directory_id` of a request. Other requests omit
+  // it. The request fails with kStalePath, and changes nothing, unless the shard confirms in its
+  // transaction that each step is current and that the user may search it. A user key's paths start at the
+  // root.
+  std::vector<PathStep> assumed_path;
 
   // Compares what decides permissions.
   bool operator==(const Credentials& other) const {

@@ -13,6 +13,7 @@ namespace {
 bool reply_with_attributes(Request& request, const Attributes& attributes) {
   request.get_context().refresher.record_reported_size(attributes);
   request.get_context().special_inodes.update_attributes(attributes);
+  request.get_context().walks.record_attributes(attributes);
   return request.reply(&KernelChannel::send_attributes, attributes);
 }
 
@@ -64,6 +65,23 @@ std::optional<Attributes> make_placeholder_attributes(MountContext& context, Ino
   return context.page_cache.prepare_placeholder_reply(inode_id);
 }
 
+Task<std::optional<Attributes>> find_walked_directory(Request& request, InodeId inode_id) {
+  MountContext& context = request.get_context();
+  if (request.has_replied() || context.refresher.is_refresh_thread(request.get_thread_id()))
+    co_return std::nullopt;
+  const auto read_credentials = [&request] {
+    return request.has_replied() ? std::nullopt : std::optional(request.get_user_credentials());
+  };
+  co_return co_await context.walks.handle_getattr({request.get_thread_id(), request.get_node_id()}, inode_id,
+                                                  read_credentials);
+}
+
+Task<bool> can_repeat_call(Request& request) {
+  const pid_t thread_id = request.get_thread_id();
+  if (request.is_retry()) co_return false;
+  co_return (co_await request.get_inspector().inspect_path_call(thread_id)).has_value();
+}
+
 Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_locked) {
   request.mark_as_repeatable();
   MountContext& context = request.get_context();
@@ -73,6 +91,10 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   if (const std::optional<Attributes> placeholder =
           make_placeholder_attributes(context, inode_id, thread_id)) {
     request.reply(&KernelChannel::send_attributes, *placeholder);
+    co_return {};
+  }
+  if (const std::optional<Attributes> directory = co_await find_walked_directory(request, inode_id)) {
+    request.reply(&KernelChannel::send_attributes, *directory);
     co_return {};
   }
   context.page_cache.get_forced_sizes().record_thread_request(inode_id, thread_id);
@@ -85,6 +107,8 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   const bool is_refresh = context.refresher.is_refresh_thread(thread_id);
   RIDGE_CO_ASSIGN(const Attributes attributes,
                   co_await fetch_attributes(request, inode_id, is_inode_locked || is_refresh));
+  if (context.walks.record_attributes(attributes) && co_await can_repeat_call(request))
+    co_return Error{ErrorCode::kStalePath, "the kernel may check the directory's earlier permissions"};
   // This is the only request of chdir(2). A working directory must get no alias.
   if (attributes.type == FileType::kDirectory && context.directory_nodes.uses_aliases() &&
       co_await context.inspector.is_changing_directory(thread_id)) {

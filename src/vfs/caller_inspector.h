@@ -27,6 +27,29 @@ struct CreateCall {
   std::optional<int> open_flags;
 };
 
+enum class PathCallKind : uint8_t {
+  kLookup,  // It changes no name.
+  kCreate,  // An open with O_CREAT.
+  kRemove,  // unlink(2), rmdir(2) or rename(2).
+};
+
+// A call that looks up the last component of each path unless an earlier one fails, and that the kernel
+// repeats once after ESTALE from any of these lookups.
+struct PathCall {
+  // It stays inside the mount unless it has a symbolic link.
+  struct Path {
+    InodeId start_id{};
+    std::vector<std::string> names;  // Not empty, and without "." and "..".
+
+    bool operator==(const Path&) const = default;
+  };
+
+  PathCallKind kind = PathCallKind::kLookup;
+  std::vector<Path> paths;  // A rename has two.
+
+  bool operator==(const PathCall&) const = default;
+};
+
 // The system call behind a change of the size.
 enum class TruncationCall : uint8_t { kUnknown, kTruncate, kFtruncate, kIoSubmit, kIoUring };
 
@@ -78,6 +101,7 @@ class CallerInspector {
   virtual Task<bool> is_lookup_retried(pid_t thread_id) = 0;
   virtual Task<std::optional<OpenCall>> inspect_open_call(pid_t /*thread_id*/) { co_return std::nullopt; }
   virtual Task<CreateCall> inspect_create_call(pid_t thread_id) = 0;
+  virtual Task<std::optional<PathCall>> inspect_path_call(pid_t /*thread_id*/) { co_return std::nullopt; }
   virtual Task<TruncationCall> inspect_truncation_call(pid_t thread_id) = 0;
   // Returns the kernel's cached size of the file that the thread reads with sendfile(2) or splice(2). Returns
   // nullopt for a page fault or another call.

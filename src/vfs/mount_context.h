@@ -25,6 +25,7 @@
 #include "vfs/special_inode_table.h"
 #include "vfs/step_batcher.h"
 #include "vfs/stream_detector.h"
+#include "vfs/walk_tracker.h"
 
 namespace ridge {
 
@@ -103,6 +104,7 @@ struct MountContext {
   PageCache page_cache{client, kernel_cache, inspector, refresher, page_watchdog};
   PrivateMountState private_mount;
   DirectoryNodes directory_nodes;
+  WalkTracker walks{client, inspector};
   DirectoryPlacer directory_placer{inspector};
   // The node that the reply to each thread's last request asked the kernel to move.
   BoundedCache<pid_t, NodeId> moving_node_ids;

@@ -7,8 +7,6 @@
 namespace ridge {
 namespace {
 
-// The kernel repeats a path lookup within this time after ESTALE, and then uses its result within this time.
-constexpr Duration kRetryTime = 2s;
 // A thread that spends longer on a file gains little from a prefetch of the next.
 constexpr Duration kRecentReadTime = 100ms;
 
@@ -19,6 +17,8 @@ Task<> release_file_later(NamespaceClient& names, InodeId inode_id) {
 
 void reply_with_directory(Request& request, const Attributes& attributes, NodeId node_id) {
   MountContext& context = request.get_context();
+  context.walks.record_attributes(attributes);
+  if (!request.has_replied()) context.walks.enter_directory(request.get_thread_id(), node_id, attributes);
   EntryReply entry{attributes, node_id};
   // Before Linux 6.9 the kernel makes file handles, and the next mount uses `node_id` for another directory.
   entry.generation = static_cast<uint32_t>(absl::HashOf(attributes.inode_id));
@@ -91,6 +91,7 @@ Task<Status> handle_repeated_lookup(Request& request, Link link) {
         release_file_later(request.get_namespace(), reply->attributes.inode_id));
   }
   if (reply.has_error_code(ErrorCode::kStaleHandle)) reply = co_await look_up_dangling_entry(request, link);
+  if (!request.has_replied()) request.get_context().walks.finish_lookup(request.get_thread_id(), reply);
   RIDGE_CO_TRY(
       co_await request.get_context().rename_races.check_lookup(request.get_thread_id(), link, reply));
   co_return co_await reply_with_entry(request, link.name, std::move(reply));
@@ -130,11 +131,14 @@ Task<Status> handle_lookup(Request& request, Link link) {
     reply_with_hidden_directory(request);
     co_return {};
   }
+  if (request.has_replied()) co_return {};
   context.lookup_opens.remove_open(request.get_thread_id());
-  const TimePoint* stale_error_time = context.stale_error_times.find(request.get_thread_id());
-  if (stale_error_time != nullptr && get_time() - *stale_error_time < kRetryTime) {
-    co_return co_await handle_repeated_lookup(request, std::move(link));
-  }
+  WalkTracker::LookupPlan plan =
+      context.walks.begin_lookup({request.get_thread_id(), request.get_node_id()}, link);
+  if (plan.directory)
+    co_return co_await reply_with_entry(request, link.name, InodeReply{.attributes = *plan.directory});
+  request.set_assumed_path(std::move(plan.assumed_path));
+  if (request.is_retry()) co_return co_await handle_repeated_lookup(request, std::move(link));
   const Credentials credentials = request.get_credentials();
   Result<InodeReply> reply;
   if (const std::optional<OpenCall> call = co_await find_opening_call(request)) {
@@ -145,6 +149,7 @@ Task<Status> handle_lookup(Request& request, Link link) {
   // The kernel checks permissions with the attributes of any reply, so they must be current.
   if (reply && reply->is_remote)
     reply = co_await request.get_namespace().get_inode(credentials, reply->attributes.inode_id);
+  if (!request.has_replied()) request.get_context().walks.finish_lookup(request.get_thread_id(), reply);
   RIDGE_CO_TRY(
       co_await request.get_context().rename_races.check_lookup(request.get_thread_id(), link, reply));
   if (reply && reply->attributes.type == FileType::kDirectory &&

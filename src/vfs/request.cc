@@ -57,13 +57,24 @@ void Request::resolve_node_move() {
   if (*moving_node_id == node_id_) {
     context_.directory_nodes.finish_move(node_id_);
   } else {
-    context_.stale_error_times.insert(thread_id_, get_time());
+    record_stale_error();
   }
   context_.moving_node_ids.erase(thread_id_);
 }
 
+bool Request::is_retry() const {
+  const TimePoint* stale_error_time = context_.stale_error_times.find(thread_id_);
+  return stale_error_time != nullptr && get_time() - *stale_error_time < kRetryTime;
+}
+
+void Request::record_stale_error() {
+  context_.stale_error_times.insert(thread_id_, get_time());
+  context_.walks.exclude_retry(thread_id_);
+}
+
 Credentials Request::get_credentials() const {
   Credentials credentials = get_user_credentials();
+  credentials.assumed_path = assumed_path_;
   // A thread gains and drops capabilities without a change of its ids, so they are not cached.
   if (user_id_ != 0 && request_ != nullptr)
     credentials.linux_capabilities = context_.inspector.read_linux_capabilities(thread_id_);
@@ -126,7 +137,7 @@ void Request::reply_with_error(int error_number) {
 void Request::finish(const Status& status) {
   const int error_number = status ? 0 : get_error_number(status.error().code);
   if (error_number == ENOENT) context_.last_not_found_reply = {thread_id_, get_time()};
-  if (error_number == ESTALE) context_.stale_error_times.insert(thread_id_, get_time());
+  if (error_number == ESTALE) record_stale_error();
   if (error_number == EIO || error_number == ENOSPC) log_failure(status.error());
   reply_with_error(error_number);
 }

@@ -4,6 +4,9 @@
 
 namespace ridge {
 
+// The kernel repeats a path lookup within this time after ESTALE, and then uses its result within this time.
+inline constexpr Duration kRetryTime = 2s;
+
 // One request of the kernel. It sends exactly one reply.
 //
 // A signal that ends the caller's process also ends its wait. The handler runs on, and its reply is dropped.
@@ -25,6 +28,12 @@ class Request final : private InterruptHandler {
   // Returns the node that the request addresses. For a request on a name, that is the directory.
   NodeId get_node_id() const { return node_id_; }
   Credentials get_credentials() const;
+  // Without the capabilities and the path.
+  Credentials get_user_credentials() const;
+  // get_credentials() has it from now on.
+  void set_assumed_path(std::vector<PathStep> path) { assumed_path_ = std::move(path); }
+  // True if the thread has just had ESTALE, so that the kernel may not repeat its call again.
+  bool is_retry() const;
   bool has_replied() const { return request_ == nullptr; }
 
   // Calls a send function of the channel. Returns false if the kernel did not get the reply.
@@ -74,13 +83,13 @@ class Request final : private InterruptHandler {
   enum class Kind : uint8_t { kChange, kRepeatable, kPageFault, kLockChange, kLockWait };
 
   Task<Status> run_until_set(Task<Status> task, const bool& should_cancel);
-  Credentials get_user_credentials() const;
   void log_failure(const Error& error) const;
   void reply_with_error(int error_number);
   void mark_as_abandoned();
   void finish_abandoned_change();
   void handle_interrupt() override;
   void resolve_node_move();
+  void record_stale_error();
   Task<> abandon_after_interrupt();
 
   RequestHandle request_;  // Null once the reply is sent.
@@ -90,6 +99,7 @@ class Request final : private InterruptHandler {
   const uint32_t user_id_;
   const uint32_t group_id_;
   std::shared_ptr<LoadRecorder::Caller> load_caller_;  // Null if the request does not count as load.
+  std::vector<PathStep> assumed_path_;
   TimePoint start_time_ = get_time();
   uint64_t read_bytes_ = 0;
   uint64_t written_bytes_ = 0;

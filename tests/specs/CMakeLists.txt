@@ -53,3 +53,13 @@ foreach(bug CLIENT_PICKS_PRIMARY COLLECT_OPEN_GRANT COMMIT_CLOSED_GRANT FOLD_DRO
 endforeach()
 add_model_test(bug_no_repair_checksum layout fails BUG_NO_REPAIR_CHECKSUM WORKER_COUNT=1 HAS_SECOND_COPY=0)
 add_model_test(bug_no_unit_set_check layout fails BUG_NO_UNIT_SET_CHECK WRITER_COUNT=1 HAS_SECOND_COPY=0)
+
+add_model_test(ancestor_copies paths holds)
+foreach(bug ACKNOWLEDGE_BEFORE_COMMIT KEEP_LATE_COPY OLD_LEADER_ACKNOWLEDGES OLD_LEADER_ANSWERS OVERRIDE_KEEPS_COPIES
+            WATCH_DURING_REVOCATION WATCH_LOCKED_DIRECTORY WATCHERS_NOT_STORED)
+  string(TOLOWER ${bug} name)
+  add_model_test(bug_${name} paths fails BUG_${bug})
+endforeach()
+add_model_test(client_epochs paths holds CLIENT_EPOCHS)
+add_model_test(bug_epoch_not_refused paths fails CLIENT_EPOCHS BUG_EPOCH_NOT_REFUSED)
+add_model_test(bug_release_before_reply paths fails CLIENT_EPOCHS BUG_RELEASE_BEFORE_REPLY)

@@ -60,6 +60,7 @@ Task<Result<typename Request::Reply>> NamespaceClient::mutate_name(Request& requ
       request.header.name_set_id = leases_.add_to_name_set(request.new_directory_id, request.new_name);
     }
     auto reply = co_await caller_.send_mutation(shard_id, request);
+    directories_.erase_entry(request.directory_id, request.name);
     if (reply) scope.mark_as_applied();
     if (reply || !router_.update_route(request.directory_id, reply.error(), was_route_reset)) co_return reply;
   }
@@ -87,6 +88,7 @@ Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, 
     LeaseCache::RequestStamp stamp;
     Result<InodeReply> reply = co_await leases_.call_read(shard_id, request, stamp);
     finish_open(reply, open);
+    directories_.record_entry(directory_id, request.name, reply);
     if (reply && reply->lease) {
       const Link link{directory_id, request.name};
       leases_.insert_reply(stamp, user, *reply, &link);
@@ -159,6 +161,8 @@ Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request, bool is_
       co_return Error{ErrorCode::kGrantClosed, reply.error().message};
     }
     finish_open(reply, request.open);
+    if (reply && request.type == FileType::kDirectory)
+      directories_.record_entry(request.directory_id, request.name, reply);
     if (reply && reply->is_created) reply->symlink_target = std::move(request.symlink_target);
     if (!reply || !reply->is_remote) co_return reply;
     const InodeId inode_id = reply->attributes.inode_id;

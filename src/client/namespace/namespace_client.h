@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "client/namespace/directory_cache.h"
 #include "client/namespace/lease_cache.h"
 #include "client/namespace/shard_caller.h"
 #include "protocol/namespace_messages.h"
@@ -26,6 +27,7 @@ class NamespaceClient {
 
   // Disabled at first.
   LeaseCache& get_leases() { return leases_; }
+  DirectoryCache& get_directories() { return directories_; }
 
   // One round trip for a file that was created in its directory, and two for a directory.
   Task<Result<InodeReply>> lookup(Credentials credentials, InodeId directory_id, std::string name,
@@ -126,6 +128,7 @@ class NamespaceClient {
 
   ShardCaller& caller_;
   DirectoryRouter router_;
+  DirectoryCache directories_;
   absl::btree_set<LockOwner> lock_owners_;  // That may hold a lock.
   absl::btree_map<ShardId, ReservedIds> reserved_ids_;
   LeaseCache leases_{caller_};

@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include "base/simulation_hooks.h"
+
 namespace ridge {
 namespace {
 
@@ -96,8 +98,22 @@ Error add_search_context(Error error, std::string_view directory_path) {
                      fmt::format("cannot search {}", directory_path.empty() ? "/" : directory_path));
 }
 
+std::optional<AssumedLink> assume_link(NamespaceClient& client, std::string_view path) {
+  if (client.get_leases().is_enabled()) return std::nullopt;
+  std::optional<AssumedLink> assumed = client.get_directories().assume_link(path);
+  if (assumed && RIDGE_IS_BUG_PLANTED("assumed-path-not-sent")) assumed->path.clear();
+  return assumed;
+}
+
 Task<Result<InodeReply>> resolve_path(NamespaceClient& client, Credentials credentials, std::string path,
                                       SymlinkMode symlink_mode, OpenOptions open) {
+  const auto look_up = [&](const Credentials& user, Link link) {
+    return client.lookup(user, link.directory_id, std::move(link.name), open);
+  };
+  if (auto reply = co_await run_on_assumed_link<InodeReply>(client, credentials, path, look_up)) {
+    if (!*reply || (*reply)->attributes.type != FileType::kSymlink || symlink_mode == SymlinkMode::kNoFollow)
+      co_return std::move(*reply);
+  }
   PathWalker walker(client, credentials);
   RIDGE_CO_TRY(walker.push_path(path));
   while (true) {

@@ -170,6 +170,7 @@ class ShardCaller {
   template <RpcRequest Request>
   void prepare_request(ShardId shard_id, Request& request) {
     ++request_counts_[Request::kMethod];
+    if constexpr (!requires { request.directory_id; }) request.header.credentials.assumed_path.clear();
     request.header.range_releases = take_range_releases(shard_id);
     if constexpr (requires { request.open; }) {
       request.open.close_report_count = close_report_count_;

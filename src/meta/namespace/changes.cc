@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "meta/intent_locks.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
@@ -78,7 +79,9 @@ Status check_change(Namespace& services, RequestContext& context, const LinkChan
   if (change.requires_ownership) RIDGE_TRY(check_owner(context.caller, *inode));
   const bool changes_parent = inode->directory && change.added_link &&
                               change.added_link->directory_id != change.removed_link->directory_id;
-  return changes_parent ? check_access(context.caller, *inode, kWriteAccess) : Status{};
+  if (changes_parent) RIDGE_TRY(check_access(context.caller, *inode, kWriteAccess));
+  if (!inode->directory || RIDGE_IS_BUG_PLANTED("rename-keeps-ancestor-copies")) return {};
+  return services.directory_watchers.revoke_watches(context.transaction, inode->id);
 }
 
 void apply_change(Namespace& services, RequestContext& context, const LinkChange& change) {
@@ -156,7 +159,8 @@ Status check_change(Namespace& services, RequestContext& context, const Director
   if (removal.requires_ownership) RIDGE_TRY(check_owner(context.caller, *directory));
   RIDGE_TRY(check_exclusive_lease(services.shard, directory->id));
   RIDGE_TRY(check_entries_unlocked(services.shard, directory->id));
-  if (directory->directory->entry_count == 0) return {};
+  if (directory->directory->entry_count == 0)
+    return services.directory_watchers.revoke_watches(context.transaction, directory->id);
   // The count is in the leader's memory, and may include entries that are not committed yet.
   services.shard.get_leadership().mark_transaction_as_write();
   return make_error(ErrorCode::kNotEmpty, "the directory is not empty");

@@ -18,8 +18,12 @@ constexpr Duration kRequestRepairTimeout = 3s;
 }  // namespace
 
 EntryRepairer::EntryRepairer(Shard& shard, Partitioner& partitioner, Participant& participant,
-                             InodeLifetime& lifetime)
-    : shard_(shard), partitioner_(partitioner), participant_(participant), lifetime_(lifetime) {
+                             InodeLifetime& lifetime, AncestorCopies& ancestor_copies)
+    : shard_(shard),
+      partitioner_(partitioner),
+      participant_(participant),
+      lifetime_(lifetime),
+      ancestor_copies_(ancestor_copies) {
   bool is_overridden = false;
   {
     const BackgroundTransaction transaction(shard_.get_leadership());
@@ -88,6 +92,8 @@ Task<Result<GetEntryRepairStateReply>> EntryRepairer::handle_get_state(
 Task<Result<EmptyReply>> EntryRepairer::handle_start_repair(const Identity& /*identity*/,
                                                             StartEntryRepairRequest /*request*/) {
   ++request_count_;
+  // The overridden shard may have lost its watchers.
+  ancestor_copies_.drop_all_copies();
   if (!std::exchange(is_scan_pending_, true)) tasks_.spawn(run_scans());
   shard_.get_leadership().begin_transaction().put(make_key(KeyPrefix::kPendingEntryScan), {});
   // A lookup that a lease answers would skip repair_name().

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meta/namespace/ancestor_copies.h"
 #include "meta/namespace/inode_lifetime.h"
 #include "meta/namespace/participant.h"
 #include "meta/namespace/partitioner.h"
@@ -19,7 +20,8 @@ namespace ridge {
 class EntryRepairer {
  public:
   // Resumes the work of earlier terms. Construct it outside any transaction.
-  EntryRepairer(Shard& shard, Partitioner& partitioner, Participant& participant, InodeLifetime& lifetime);
+  EntryRepairer(Shard& shard, Partitioner& partitioner, Participant& participant, InodeLifetime& lifetime,
+                AncestorCopies& ancestor_copies);
 
   Task<Result<EmptyReply>> handle_start_repair(const Identity& identity, StartEntryRepairRequest request);
   Task<Result<GetEntryRepairStateReply>> handle_get_state(const Identity& identity,
@@ -57,6 +59,7 @@ class EntryRepairer {
   Partitioner& partitioner_;
   Participant& participant_;
   InodeLifetime& lifetime_;
+  AncestorCopies& ancestor_copies_;
   absl::btree_set<ShardId> unnotified_shard_ids_;  // They may not know of this shard's override.
   bool is_scan_pending_ = false;
   uint64_t request_count_ = 0;  // Of StartEntryRepairRequests in this term.

@@ -56,7 +56,9 @@ Namespace::Namespace(Shard& owning_shard, FileStore& file_store)
       lifetime(shard, files, file_locks),
       coordinator(*this),
       partitioner(shard, coordinator, name_reservations),
-      participant(*this) {}
+      participant(*this) {
+  shard.set_path_validator(ancestor_copies);
+}
 
 void Namespace::add_handlers(RpcService& service) {
   add_operation(service, *this, handle_lookup);
@@ -84,6 +86,8 @@ void Namespace::add_handlers(RpcService& service) {
   service.add_handler(&file_locks, &FileLocks::handle_confirm_fence);
   service.add_handler(&file_locks, &FileLocks::handle_list_holders);
   service.add_handler(&allocator, &InodeAllocator::handle_allocate_run);
+  service.add_handler(&directory_watchers, &DirectoryWatchers::handle_watch);
+  service.add_handler(&ancestor_copies, &AncestorCopies::handle_invalidate);
   service.add_handler(&coordinator, &Coordinator::handle_get_outcome);
   service.add_handler(&participant, &Participant::handle_prepare);
   service.add_handler(&participant, &Participant::handle_finish);

@@ -2,7 +2,9 @@
 
 #include "meta/files/file_store.h"
 #include "meta/inode_creator.h"
+#include "meta/namespace/ancestor_copies.h"
 #include "meta/namespace/coordinator.h"
+#include "meta/namespace/directory_watchers.h"
 #include "meta/namespace/entry_repairer.h"
 #include "meta/namespace/file_locks.h"
 #include "meta/namespace/inode_allocator.h"
@@ -41,10 +43,12 @@ struct Namespace final : InodeCreator {
   FileLocks file_locks;
   InodeLifetime lifetime;
   QuotaService quotas{shard};
+  DirectoryWatchers directory_watchers{shard};
+  AncestorCopies ancestor_copies{*this};
   Coordinator coordinator;
   Partitioner partitioner;
   Participant participant;
-  EntryRepairer entry_repairer{shard, partitioner, participant, lifetime};
+  EntryRepairer entry_repairer{shard, partitioner, participant, lifetime, ancestor_copies};
 };
 
 }  // namespace ridge

@@ -153,6 +153,33 @@ struct InspectEntryRequest {
   Link link;
 };
 
+// What a path walk reads of a directory.
+struct DirectoryCopy {
+  Link link;  // Empty for the root.
+  DirectoryPermissions permissions;
+};
+
+// Durably registers `watcher_id`, which then gets an InvalidateDirectoryRequest before the reply becomes
+// outdated. Fails with kConflict, without waiting, while a change is pending. Safe to retry.
+struct WatchDirectoryRequest {
+  static constexpr MethodId kMethod = 460;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = DirectoryCopy;
+
+  InodeId directory_id{};
+  ShardId watcher_id{};
+};
+
+// Drops the shard's copy, also one that is still in flight. The reply follows the commit of all transactions
+// that have used it. Safe to retry.
+struct InvalidateDirectoryRequest {
+  static constexpr MethodId kMethod = 461;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = EmptyReply;
+
+  InodeId directory_id{};
+};
+
 struct AllocateInodeRunReply {
   InodeId first_inode_id{};
 };

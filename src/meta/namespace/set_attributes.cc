@@ -39,8 +39,12 @@ Result<Inode> load_changed_inode(Namespace& services, RequestContext& context,
     RIDGE_TRY(validate_policy(*request.change.policy, count_usable_domains(services.shard.get_map())));
   }
   RIDGE_TRY(check_open(services, context, inode, request.open));
+  const DirectoryPermissions old_permissions = get_permissions(inode);
   RIDGE_TRY(apply_attribute_change(context.caller, request.change, context.now, inode));
   RIDGE_TRY(check_exclusive_lease(services.shard, inode.id));
+  if (inode.directory && get_permissions(inode) != old_permissions &&
+      !RIDGE_IS_BUG_PLANTED("chmod-keeps-ancestor-copies"))
+    RIDGE_TRY(services.directory_watchers.revoke_watches(context.transaction, inode.id));
   if (request.change.modification_time && inode.directory && inode.directory->partition_count > 0) {
     ++inode.directory->time_assignment_count;
     inode.directory->has_entry_time = false;

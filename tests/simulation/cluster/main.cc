@@ -73,6 +73,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
   const std::array others = {make_mirror_workload(scenario, files),
                              make_append_workload(scenario),
                              make_rename_workload(),
+                             make_path_workload(),
                              make_lock_workload(scenario),
                              make_lease_workload(scenario),
                              make_unsynced_workload(scenario),

@@ -13,6 +13,8 @@ namespace {
 
 constexpr char kSurvivorName[] = "meta-2";
 constexpr std::array kOtherNodeNames{"meta-0", "meta-1"};
+constexpr char kOldDirectoryName[] = "before-rename";
+constexpr char kNewDirectoryName[] = "after-rename";
 constexpr Duration kRepairTimeout = 3min;
 
 // No name is used twice.
@@ -38,6 +40,8 @@ class OverrideCheck {
     get_hooks().has_injected_fault = true;
     cluster_.get_host(kSurvivorName).kill();
     CO_ASSERT_OK(co_await change_names());
+    CO_ASSERT_OK(co_await client_->get_namespace().rename({}, {kRootInode, kOldDirectoryName},
+                                                          {kRootInode, kNewDirectoryName}));
     co_await sleep_for(2s);
     for (Name& name : names_) name.is_removed = false;
     co_await override_shards();
@@ -49,6 +53,7 @@ class OverrideCheck {
     CO_ASSERT_OK(co_await cluster_.wait_until_ready()) << "no convergence after an override";
     co_await sleep_for(kRepairTimeout);
     for (const Name& name : names_) co_await check_name(name);
+    for (const char* name : {kOldDirectoryName, kNewDirectoryName}) co_await check_assumed_path(name);
   }
 
  private:
@@ -63,6 +68,7 @@ class OverrideCheck {
   Link draw_new_link() { return {draw_element(directory_ids_), fmt::format("file-{}", names_.size())}; }
 
   Task<Status> create_files() {
+    RIDGE_CO_ASSIGN(renamed_directory_id_, co_await create_directory(*client_, kOldDirectoryName));
     for (int index = 0; index < 4; ++index) {
       RIDGE_CO_ASSIGN(directory_ids_.emplace_back(),
                       co_await create_directory(*client_, fmt::format("directory-{}", index)));
@@ -167,9 +173,21 @@ class OverrideCheck {
     EXPECT_EQ(std::ranges::count(inode->links, name.link), 1) << "wrong names: unrecorded " << description;
   }
 
+  // The override may have discarded half of the rename. A cached path is valid only if a lookup would find
+  // it.
+  Task<> check_assumed_path(std::string name) {
+    NamespaceClient& names = client_->get_namespace();
+    const Credentials user{.assumed_path = {{kRootInode}, {renamed_directory_id_, name}}};
+    const Result<InodeReply> reply = co_await names.lookup_entry(user, renamed_directory_id_, "absent");
+    if (reply.has_error_code(ErrorCode::kStalePath)) co_return;
+    EXPECT_ERROR(reply, ErrorCode::kNotFound);
+    EXPECT_OK(co_await names.lookup_entry({}, kRootInode, name)) << "stale path: through " << name;
+  }
+
   SimulatedCluster cluster_;
   std::unique_ptr<Client> client_;
   std::vector<InodeId> directory_ids_;
+  InodeId renamed_directory_id_{};
   std::deque<Name> names_;
   std::vector<OpenFile> open_files_;
   std::set<ShardId> overridden_shard_ids_;

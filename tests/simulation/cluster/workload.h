@@ -30,6 +30,8 @@ std::unique_ptr<Workload> make_strided_workload(const Scenario& scenario);
 std::unique_ptr<Workload> make_lock_workload(const Scenario& scenario);
 // Moves files and directories between the directories of several shards.
 std::unique_ptr<Workload> make_rename_workload();
+// Closes, moves and replaces the directories of paths that the clients have cached.
+std::unique_ptr<Workload> make_path_workload();
 // Changes names and a size that the clients with leases poll.
 std::unique_ptr<Workload> make_lease_workload(const Scenario& scenario);
 // Writes without a sync or close, so that no call can report a failed save.

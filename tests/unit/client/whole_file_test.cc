@@ -166,8 +166,8 @@ SIMULATION_TEST_F(WholeFile, RoundTripsDoNotGrowWithPathDepth) {
   CO_ASSERT_OK(co_await client->put_file(root_user, "/a/b/c/d/e/f", to_chain("data")));
   CO_ASSERT_OK(co_await wait_until_protected());
   CO_ASSERT_ASSIGN(const Link link, co_await client->resolve_link(root_user, "/a/b/c/d/e/f"));
-  // Opens the connections to both mirrors.
-  for (int index = 0; index < 20; ++index) CO_ASSERT_OK(co_await client->get_file(root_user, link));
+  // Opens the connections to both mirrors, and gives the shard its copies of the ancestors.
+  for (int index = 0; index < 20; ++index) CO_ASSERT_OK(co_await client->get_file(root_user, "/a/b/c/d/e/f"));
   simulator.get_network().set_latency({kRoundTrip / 2, kRoundTrip / 2});
 
   // A metadata read takes two: one to the leader, and one from it to its followers.
@@ -176,7 +176,7 @@ SIMULATION_TEST_F(WholeFile, RoundTripsDoNotGrowWithPathDepth) {
   EXPECT_LE((get_time() - start_time) / kRoundTrip, 3);
   start_time = get_time();
   CO_ASSERT_OK(co_await client->get_file(root_user, "/a/b/c/d/e/f"));
-  EXPECT_LE((get_time() - start_time) / kRoundTrip, 5);
+  EXPECT_LE((get_time() - start_time) / kRoundTrip, 3);
 }
 
 SIMULATION_TEST_F(WholeFile, FailedSourceChangesNothing) {

@@ -1,0 +1,217 @@
+#include "vfs/walk_tracker.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+namespace ridge {
+namespace {
+
+// A thread that repeats one call after an ESTALE uses memory again this long after the kernel's retry began.
+constexpr Duration kRetryExclusionTime = 2s;
+// A caller applies a reply to the kernel's inode only when it runs again.
+constexpr Duration kReplyDeliveryTime = 1s;
+
+// It ignores capabilities, so the kernel may allow more.
+bool has_mode_bits(const Credentials& user, const Attributes& directory, AccessMask access) {
+  const int shift = user.user_id == directory.user_id ? 6 : user.is_group_member(directory.group_id) ? 3 : 0;
+  return ((directory.mode >> shift) & access) == access;
+}
+
+// In a sticky directory, the kernel refuses some changes without a request.
+bool may_change_names(const Credentials& user, const Attributes& directory) {
+  return has_mode_bits(user, directory, kWriteAccess | kExecuteAccess) && (directory.mode & S_ISVTX) == 0;
+}
+
+}  // namespace
+
+WalkTracker::Walk* WalkTracker::find_walk(pid_t thread_id) {
+  const auto entry = walks_.find(thread_id);
+  return entry == walks_.end() ? nullptr : &entry->second;
+}
+
+WalkTracker::Walk& WalkTracker::get_walk(pid_t thread_id) {
+  constexpr size_t kMinSweepInterval = 256;
+  if (walks_.size() >= max_walk_count_) {
+    absl::erase_if(walks_, [this](const auto& entry) { return inspector_.has_thread_ended(entry.first); });
+    max_walk_count_ = 2 * walks_.size() + kMinSweepInterval;
+  }
+  return walks_[thread_id];
+}
+
+bool WalkTracker::is_excluded(Walk& walk, const PathCall& call) {
+  if (const Exclusion exclusion = std::exchange(walk.next_exclusion, Exclusion::kNone);
+      exclusion != Exclusion::kNone) {
+    walk.excluded_call = call;
+    walk.exclusion_end_time =
+        exclusion == Exclusion::kSymlink ? TimePoint::max() : get_time() + kRetryExclusionTime;
+    return true;
+  }
+  if (call != walk.excluded_call) walk.exclusion_end_time = TimePoint::min();
+  return get_time() < walk.exclusion_end_time;
+}
+
+bool WalkTracker::is_at_last_name(const Walk& walk) {
+  return walk.name_index + 1 == walk.call.paths[walk.path_index].names.size();
+}
+
+bool WalkTracker::admits_caller(const Walk& walk, size_t name_index, const Attributes& directory) {
+  if (walk.call.kind != PathCallKind::kLookup &&
+      name_index + 1 == walk.call.paths[walk.path_index].names.size())
+    return may_change_names(walk.credentials, directory);
+  return has_mode_bits(walk.credentials, directory, kExecuteAccess);
+}
+
+std::optional<Attributes> WalkTracker::use_attributes(const Walk& walk, size_t name_index, InodeId inode_id) {
+  const CachedDirectory* cached = directories_.find(inode_id);
+  if (cached == nullptr || !admits_caller(walk, name_index, cached->attributes)) return std::nullopt;
+  cached->use_time = get_time();
+  return cached->attributes;
+}
+
+void WalkTracker::add_step(Walk& walk, NodeId node_id, const Attributes& directory, std::string name) {
+  walk.parent_node_id = std::exchange(walk.node_id, node_id);
+  walk.directory = directory;
+  walk.step_time = get_time();
+  walk.steps.push_back({directory.inode_id, std::move(name), get_permissions(directory)});
+  if (is_at_last_name(walk)) walk.parent_ids.push_back(directory.inode_id);
+}
+
+std::optional<Attributes> WalkTracker::begin_path(Walk& walk, size_t path_index, NodeId node_id,
+                                                  InodeId inode_id) {
+  walk.stage = Stage::kUnknown;
+  walk.path_index = path_index;
+  walk.name_index = 0;
+  const PathCall::Path& path = walk.call.paths[path_index];
+  if (path.start_id != inode_id || walk.steps.size() + path.names.size() > kMaxPathStepCount ||
+      (inode_id != kRootInode && client_.get_role() == Role::kUser))
+    return std::nullopt;
+  std::optional<Attributes> directory = use_attributes(walk, 0, inode_id);
+  if (!directory) return std::nullopt;
+  add_step(walk, node_id, *directory, {});
+  walk.needs_validation = true;
+  walk.stage = Stage::kSearched;
+  return directory;
+}
+
+Task<std::optional<Attributes>> WalkTracker::handle_getattr(Thread thread, InodeId inode_id,
+                                                            CredentialsReader read_credentials) {
+  if (client_.get_namespace().get_leases().is_enabled()) co_return std::nullopt;
+  Stage stage = Stage::kUnknown;
+  if (Walk* walk = find_walk(thread.id)) {
+    stage = walk->stage;
+    const bool is_same_node = walk->node_id == thread.node_id;
+    // The id of a thread that was killed during its walk can be reused.
+    const bool is_recent = get_time() - walk->step_time < kReplyDeliveryTime;
+    if (stage == Stage::kEntered && is_same_node) {
+      walk->stage = Stage::kSearched;
+      co_return is_recent ? std::optional(walk->directory) : std::nullopt;
+    }
+    // open(2) checks the write permission before the lookup that its create begins with.
+    const bool may_precede_create = is_same_node && walk->call.kind == PathCallKind::kCreate;
+    if (stage == Stage::kSearched && may_precede_create && is_at_last_name(*walk))
+      co_return is_recent ? std::optional(walk->directory) : std::nullopt;
+    // It does so also after the failed revalidation of a cached name, and then stays in the same directory.
+    if (stage == Stage::kFinished && may_precede_create && walk->needs_validation && walk->name_index > 0)
+      co_return std::nullopt;
+    // Only the second path of a rename can still continue a walk. Its own errors need no validation.
+    if (stage != Stage::kSearched || walk->call.paths.size() == 1) walk->needs_validation = false;
+    walk->stage = Stage::kUnknown;
+    if (std::exchange(walk->untracked_node_id, 0) == thread.node_id) co_return std::nullopt;
+  }
+  if (directories_.find(inode_id) == nullptr) co_return std::nullopt;
+  std::optional<PathCall> call = co_await inspector_.inspect_path_call(thread.id);
+  std::optional<Credentials> credentials = call ? read_credentials() : std::nullopt;
+  Walk& walk = get_walk(thread.id);
+  if (!credentials) co_return std::nullopt;
+
+  if (is_excluded(walk, *call)) co_return std::nullopt;
+  walk.credentials = std::move(*credentials);
+  if (stage == Stage::kSearched && *call == walk.call && walk.path_index + 1 < call->paths.size() &&
+      is_at_last_name(walk))
+    co_return begin_path(walk, walk.path_index + 1, thread.node_id, inode_id);
+  // The check of the write permission before a change, which the shard repeats.
+  if (stage == Stage::kFinished && *call == walk.call && call->kind != PathCallKind::kLookup &&
+      std::ranges::count(walk.parent_ids, inode_id) > 0) {
+    walk.stage = Stage::kFinished;
+    co_return use_attributes(walk, walk.call.paths[walk.path_index].names.size() - 1, inode_id);
+  }
+  walk.call = std::move(*call);
+  walk.steps.clear();
+  walk.parent_ids.clear();
+  walk.needs_validation = false;
+  co_return begin_path(walk, 0, thread.node_id, inode_id);
+}
+
+WalkTracker::LookupPlan WalkTracker::begin_lookup(Thread thread, const Link& link) {
+  Walk* walk = find_walk(thread.id);
+  if (walk == nullptr) return {};
+  // The kernel repeats a lookup that has invalidated a cached name.
+  if (walk->stage == Stage::kEntered && walk->parent_node_id == thread.node_id &&
+      walk->steps.back().name == link.name) {
+    walk->steps.pop_back();
+    --walk->name_index;
+    walk->node_id = thread.node_id;
+    walk->stage = Stage::kSearched;
+  }
+  const auto is_last_name = [&](const PathCall::Path& path) { return path.names.back() == link.name; };
+  const bool is_searched = walk->stage == Stage::kSearched;
+  if (is_searched && is_at_last_name(*walk)) {
+    walk->stage = Stage::kFinished;
+  } else if (is_searched && walk->node_id == thread.node_id &&
+             walk->call.paths[walk->path_index].names[walk->name_index] == link.name &&
+             (walk->call.paths.size() == 1 || std::ranges::none_of(walk->call.paths, is_last_name))) {
+    walk->stage = Stage::kLookingUp;
+    const std::optional<InodeId> inode_id =
+        client_.get_namespace().get_directories().find_directory(link.directory_id, link.name);
+    if (auto directory = inode_id ? use_attributes(*walk, walk->name_index + 1, *inode_id) : std::nullopt) {
+      walk->needs_validation = true;
+      return {.directory = std::move(directory)};
+    }
+  } else if (walk->stage != Stage::kFinished) {
+    walk->stage = Stage::kUnknown;
+  }
+  return {.assumed_path = walk->needs_validation ? walk->steps : std::vector<PathStep>()};
+}
+
+void WalkTracker::finish_lookup(pid_t thread_id, const Result<InodeReply>& reply) {
+  if (client_.get_namespace().get_leases().is_enabled()) return;
+  // The kernel then walks the link's target, which is not in the call.
+  if (reply && reply->attributes.type == FileType::kSymlink)
+    get_walk(thread_id).next_exclusion = Exclusion::kSymlink;
+  Walk* walk = find_walk(thread_id);
+  if (walk == nullptr) return;
+  // After another error of a revalidation, the kernel looks the name up again in the same directory.
+  if (reply || reply.has_error_code(ErrorCode::kNotFound)) walk->needs_validation = false;
+  if (!reply && is_shard_outage(reply.error().code))
+    client_.get_namespace().get_directories().erase_path(walk->steps);
+  if (walk->stage == Stage::kLookingUp && (!reply || reply->attributes.type != FileType::kDirectory))
+    walk->stage = Stage::kUnknown;
+}
+
+void WalkTracker::enter_directory(pid_t thread_id, NodeId node_id, const Attributes& attributes) {
+  Walk* walk = find_walk(thread_id);
+  if (walk == nullptr) return;
+  walk->untracked_node_id = walk->stage == Stage::kUnknown ? node_id : 0;
+  if (walk->stage != Stage::kLookingUp) return;
+  const std::string& name = walk->call.paths[walk->path_index].names[walk->name_index++];
+  add_step(*walk, node_id, attributes, name);
+  walk->stage = admits_caller(*walk, walk->name_index, attributes) ? Stage::kEntered : Stage::kUnknown;
+}
+
+bool WalkTracker::record_attributes(const Attributes& attributes) {
+  if (attributes.type != FileType::kDirectory) return false;
+  const CachedDirectory* cached = directories_.find(attributes.inode_id);
+  const bool is_displaced = cached != nullptr && cached->use_time > get_time() - kReplyDeliveryTime &&
+                            get_permissions(cached->attributes) != get_permissions(attributes);
+  directories_.insert(attributes.inode_id,
+                      {attributes, cached == nullptr ? TimePoint::min() : cached->use_time});
+  return is_displaced;
+}
+
+void WalkTracker::exclude_retry(pid_t thread_id) {
+  Walk& walk = get_walk(thread_id);
+  if (walk.next_exclusion == Exclusion::kNone) walk.next_exclusion = Exclusion::kRetry;
+}
+
+}  // namespace ridge
