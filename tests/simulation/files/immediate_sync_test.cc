@@ -14,6 +14,24 @@ Task<Result<ByteChain>> read_slowly(std::string contents, int& read_count, ByteR
   co_return Bytes::copy_from(contents);
 }
 
+Task<Result<ByteChain>> read_records_slowly(int& upload_count, ByteRange range) {
+  if (range.begin > 0) co_return ByteChain();
+  if (++upload_count > 3) co_return Error{ErrorCode::kIo, "the mirror commands do not wait"};
+  co_await sleep_for(1s);
+  co_return co_await read_chunk_record("new", range);
+}
+
+// The conversion waits for the end of the layout hold.
+Task<Result<ByteChain>> convert_and_read(FileAdmin& admin, InodeId inode_id, uint32_t& upload_count,
+                                         ByteRange range) {
+  if (range.begin > 0) co_return ByteChain();
+  if (++upload_count > 40) co_return Error{ErrorCode::kIo, "the put does not give up"};
+  co_await sleep_for(61s);
+  EXPECT_OK(co_await admin.convert_mirrors(
+      inode_id, {.geometry = {3 + upload_count % 2, 1}, .sync_mode = SyncMode::kImmediate}));
+  co_return Bytes::take_string(std::string(100'000, static_cast<char>(upload_count)));
+}
+
 class ImmediateSync : public FileCluster {
  protected:
   Task<> change_file(TestFile& file) {
@@ -60,18 +78,11 @@ SIMULATION_TEST_F(ImmediateSync, PutFailsIfTheMirrorsChangeDuringEachUpload) {
   co_await start_cluster({.storage_count = 9});
   const TestFile file = co_await put_file("file", 1000, kImmediateParity);
   uint32_t upload_count = 0;
-  // The conversion waits for the end of the layout hold.
-  const auto convert_and_read = [&](ByteRange range) -> Task<Result<ByteChain>> {
-    if (range.begin > 0) co_return ByteChain();
-    if (++upload_count > 40) co_return Error{ErrorCode::kIo, "the put does not give up"};
-    co_await sleep_for(61s);
-    EXPECT_OK(co_await admin->convert_mirrors(
-        file.id, {.geometry = {3 + upload_count % 2, 1}, .sync_mode = SyncMode::kImmediate}));
-    co_return Bytes::take_string(make_random_bytes(100'000));
-  };
+  const auto read_range =
+      std::bind_front(convert_and_read, std::ref(*admin), file.id, std::ref(upload_count));
   for (const uint64_t size : {uint64_t{100'000}, kLargeFileChunkCount * kChunkSize}) {
     upload_count = 0;
-    EXPECT_ERROR(co_await client->put_file({}, file.name, FileSource{size, std::ref(convert_and_read)}),
+    EXPECT_ERROR(co_await client->put_file({}, file.name, FileSource{size, read_range}),
                  ErrorCode::kConflict);
     co_await expect_contents(file);
   }
@@ -84,14 +95,9 @@ SIMULATION_TEST_F(ImmediateSync, StagedPutEndsBesideEndlessConversions) {
   TaskGroup converter;
   converter.spawn(convert_repeatedly(file.id, conversion_count));
   int upload_count = 0;
-  const auto read_slowly = [&](ByteRange range) -> Task<Result<ByteChain>> {
-    if (range.begin > 0) co_return ByteChain();
-    if (++upload_count > 3) co_return Error{ErrorCode::kIo, "the mirror commands do not wait"};
-    co_await sleep_for(1s);
-    co_return co_await read_chunk_record("new", range);
-  };
-  EXPECT_OK(co_await client->put_file({}, file.name,
-                                      FileSource{kLargeFileChunkCount * kChunkSize, std::ref(read_slowly)}));
+  const auto read_range = std::bind_front(read_records_slowly, std::ref(upload_count));
+  EXPECT_OK(
+      co_await client->put_file({}, file.name, FileSource{kLargeFileChunkCount * kChunkSize, read_range}));
   EXPECT_GT(conversion_count, 1);
   co_await expect_chunk_records(*client, file.name, "new", 1);
 }

@@ -74,6 +74,10 @@ class RangeLeasing : public ClientFixture {
     cluster.get_host(leader_name).crash();
   }
   Task<Result<FileContents>> get_contents() { return client->get_file({}, in_root("file")); }
+  Task<> expect_synced_contents(Mount& mount, std::string expected) {
+    EXPECT_OK(co_await mount.file->sync());
+    EXPECT_TRUE(has_bytes(co_await get_contents(), expected));
+  }
   Task<> resume_mount() {
     mount_resumed.set();
     paused_process->resume();
@@ -163,30 +167,26 @@ SIMULATION_TEST_F(RangeLeasing, EveryKindOfChangeFollowsABufferedWrite) {
   CO_ASSERT_OK(co_await start_mounts(1));
   Mount& mount = mounts.front();
   CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file({}, in_root("file"), O_WRONLY));
-  const auto expect_contents = [&](std::string expected) -> Task<> {
-    EXPECT_OK(co_await mount.file->sync());
-    EXPECT_TRUE(has_bytes(co_await get_contents(), expected));
-  };
   CO_ASSERT_OK(co_await mount.write_bytes(0, "fill"));
   CO_ASSERT_OK(co_await client->put_file({}, in_root("file"), to_chain("put")));
-  co_await expect_contents("put");
+  co_await expect_synced_contents(mount, "put");
   CO_ASSERT_OK(co_await mount.write_bytes(0, "fill"));
   CO_ASSERT_OK(co_await file.truncate(2));
-  co_await expect_contents("fi");
+  co_await expect_synced_contents(mount, "fi");
   CO_ASSERT_OK(co_await mount.write_bytes(0, "fill"));
   CO_ASSERT_OK(co_await file.append(to_chain("ed")));
   CO_ASSERT_OK(co_await file.sync());
-  co_await expect_contents("filled");
+  co_await expect_synced_contents(mount, "filled");
   CO_ASSERT_OK(co_await mount.write_bytes(0, "abcd"));
   CO_ASSERT_OK(co_await file.write(1, to_chain("x")));
   CO_ASSERT_OK(co_await file.sync());
-  co_await expect_contents("axcded");
+  co_await expect_synced_contents(mount, "axcded");
   CO_ASSERT_OK(co_await mount.write_bytes(0, "1234"));
   CO_ASSERT_OK(co_await file.punch_hole({1, 2}));
-  co_await expect_contents(std::string("1") + '\0' + "34ed");
+  co_await expect_synced_contents(mount, std::string("1") + '\0' + "34ed");
   CO_ASSERT_OK(co_await mount.append_bytes("line"));
   CO_ASSERT_OK(co_await client->open_file({}, in_root("file"), O_WRONLY | O_TRUNC));
-  co_await expect_contents("");
+  co_await expect_synced_contents(mount, "");
 }
 
 SIMULATION_TEST_F(RangeLeasing, FullChunksAndTheBudgetDoNotDivideAnAppend) {
