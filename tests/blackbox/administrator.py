@@ -30,12 +30,22 @@ def require_recovery(deployment: Deployment, recorder: Recorder) -> None:
             raise OSError(f"'ridge {work} wait' reports files that are neither finished nor lost")
 
 
-def list_lost_files(deployment: Deployment, recorder: Recorder) -> list[JsonObject]:
+def _record_lost_list(deployment: Deployment, recorder: Recorder) -> JsonObject:
     with recorder.record("lost_list") as reply:
-        # A file with a failed save has no ranges while it is readable.
-        reply["files"] = [file for file in deployment.run_checked("lost", "list") if file["ranges"]]
-    files: list[JsonObject] = reply.get("files", [])
-    return files
+        files = deployment.run_checked("lost", "list")
+        # A file with a failed save has no ranges while it is readable, and another state if it is also lost.
+        reply["files"] = [file for file in files if file["ranges"]]
+        reply["flagged_paths"] = [file["path"] for file in files if "lost dismiss" in file["reason"]]
+    return reply
+
+
+def list_lost_files(deployment: Deployment, recorder: Recorder) -> list[JsonObject]:
+    return list(_record_lost_list(deployment, recorder).get("files", []))
+
+
+def list_flagged_paths(deployment: Deployment, recorder: Recorder) -> list[str]:
+    """Omits the files without a name."""
+    return [path for path in _record_lost_list(deployment, recorder).get("flagged_paths", []) if path]
 
 
 def run_on_files(

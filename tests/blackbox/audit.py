@@ -5,9 +5,9 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from administrator import list_lost_files, require_recovery, run_on_files
+from administrator import list_flagged_paths, list_lost_files, require_recovery, run_on_files
 from deployment import WAIT_TIMEOUT, Deployment
-from history import Recorder
+from history import JsonObject, Recorder
 from library_client import LibraryClient
 from namespace_worker import MOVING_DIRECTORY_COUNT, PARENTS, get_marker_path
 from worker import Worker
@@ -47,21 +47,28 @@ class Audit:
     def run(self) -> None:
         with self._recorder.record("requirement", name="resync and repair finish"):
             require_recovery(self._deployment, self._recorder)
+        lost_files: list[JsonObject] = []
         lost_keys: list[Key] = []
         with self._recorder.record("audit"):
             keys = self._list_keys()
-            lost_paths = [file["path"] for file in list_lost_files(self._deployment, self._recorder)]
-            lost_keys = [key for key in map(parse_key, lost_paths) if key]
+            lost_files = list_lost_files(self._deployment, self._recorder)
+            lost_keys = [key for file in lost_files if (key := parse_key(file["path"]))]
             with ThreadPoolExecutor(_READER_COUNT) as executor:
                 list(executor.map(lambda key: Worker(self._client, self._recorder).read_file(key), keys))
         with self._recorder.record("requirement", name="status counts the lost files"):
             status = self._deployment.run("status").objects[0]
-            counts = [status[f"{state}_file_count"] for state in ("lost", "unavailable", "failed_save")]
-            if sum(counts) < len(lost_keys):
-                raise OSError(f"{len(lost_keys)} files are listed as lost, but the status is {status}")
+            states = [file["state"] for file in lost_files if parse_key(file["path"])]
+            flagged_count = states.count("failed-save")
+            if (
+                status["lost_file_count"] + status["unavailable_file_count"] < len(states) - flagged_count
+                or status["failed_save_file_count"] < flagged_count
+            ):
+                raise OSError(f"the listed files have the states {states}, but the status is {status}")
         with self._recorder.record("requirement", name="lost files can be replaced"):
             self._clear_losses(lost_keys)
-            self._deployment.run_checked("lost", "dismiss", "-r", f"ridge:{ROOT}")
+            # Only a recorded flag is dismissed, so the checker sees each one.
+            if flagged_paths := list_flagged_paths(self._deployment, self._recorder):
+                self._deployment.run_checked("lost", "dismiss", paths=flagged_paths)
             self._wait_for_empty_lost_list()
         for arguments in (
             ("repair", "wait", "--timeout", WAIT_TIMEOUT),

@@ -4,7 +4,7 @@ import bisect
 import errno
 import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from check_contents import READ_KINDS, WRITE_KINDS
 from history import Operation
@@ -74,6 +74,14 @@ class FaultModel:
             if write.start <= start < write.end and up_count < POLICIES[key.policy].required_domain_count:
                 shortage_s += end - start
         return shortage_s >= REQUEST_TIMEOUT_S
+
+    def may_have_failed_save(self, operations: Iterable[Operation], listing: Operation) -> bool:
+        """Whether a write before `listing` was not acknowledged. check_error() requires a fault for it."""
+        return any(
+            write.kind in WRITE_KINDS and not write.succeeded
+            for write in operations
+            if write.start <= listing.end + self._clock_skew_s
+        )
 
     def _get_protection_time(self, key: Key, operations: list[Operation], write: Operation) -> float:
         """Returns a time by which the system had stated that `write` is protected."""

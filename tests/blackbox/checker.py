@@ -1,5 +1,6 @@
 """Checks a history against the promises of docs/promises.md. It never connects to the cluster."""
 
+import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
@@ -19,6 +20,11 @@ def _check_lost_list(model: FaultModel, files: OperationsByPath, listing: Operat
         if key and not model.is_client_cut_off(listing):
             if not model.may_be_unreadable(key, files[key.path], listing):
                 yield f"P1 lost: no fault exceeds the protection of {file}, listed at {listing.start:.3f}"
+    for path in listing.fields.get("flagged_paths", []):
+        # A temporary or unlinked file was written under another path.
+        operations = files[path] if parse_key(path) else itertools.chain(*files.values())
+        if not model.may_have_failed_save(operations, listing):
+            yield f"P1 false flag: no write to {path!r} has failed before {listing.end:.3f}"
 
 
 def _check_audit(history: list[Operation], files: OperationsByPath, audit: Operation) -> Iterator[str]:

@@ -81,6 +81,7 @@ WIPE = make_fault(10, "s1", is_destructive=True)
 FAILED_GET = make("get", 20, 21, error=EIO)
 AUDIT = make("audit", 19, 30, "")
 LOST_LIST = make("lost_list", 19, 20, "", files=[{"path": WHOLE}])
+FLAG_LIST = make("lost_list", 19, 20, "", flagged_paths=[WHOLE])
 IN_SYNC = make_layout(1, "in-sync", "in-sync")
 KILLED_INCREMENT = [make("increment", 2, math.inf, "", counter=0), KILLED_PUT_2[1]]
 FINAL_LAYOUT = make("final_layout", 6, 7, **IN_SYNC, fault_tolerance=1)
@@ -239,6 +240,7 @@ CASES = {
     ),
     "request hangs": ("P5 hang", KILLED_PUT_2, KILLED_PUT_2[:1]),
     "protected file is listed": ("P1 lost", [PUT_1, WIPE, LOST_LIST], [PUT_1, WAIT, WIPE, LOST_LIST]),
+    "saved file is flagged": ("P1 false flag", [*KILLED_PUT_2, FLAG_LIST], [PUT_2, WIPE, FLAG_LIST]),
     "loss is not listed": (
         "P1 hidden loss",
         [PUT_1, WIPE, AUDIT, LOST_LIST, FAILED_GET],

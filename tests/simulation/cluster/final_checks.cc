@@ -84,8 +84,10 @@ class FinalChecker {
     for (const auto& [inode_id, file] : std::exchange(flagged_files_, {})) {
       increment_counter("check: flagged file");
       // A split-off file has the flag of its source.
-      EXPECT_TRUE(get_hooks().abandoned_inode_ids.contains(inode_id) ||
-                  file.path.find("/split-") != std::string::npos)
+      const SimulationHooks& hooks = get_hooks();
+      const auto source = hooks.split_source_ids.find(file.path.substr(file.path.rfind('/') + 1));
+      EXPECT_TRUE(hooks.abandoned_inode_ids.contains(source != hooks.split_source_ids.end() ? source->second
+                                                                                            : inode_id))
           << "false flag: " << file.path;
       EXPECT_OK(co_await admin_.dismiss_failed_save(inode_id));
     }

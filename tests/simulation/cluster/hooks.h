@@ -27,6 +27,8 @@ struct SimulationHooks {
   std::string last_branch_host_name;
   // The files that may have the flag of a failed save in the present run. See WriteTracker.
   std::set<InodeId> abandoned_inode_ids;
+  // The source of each split that was requested in the present run, by the name of its new file.
+  std::map<std::string, InodeId> split_source_ids;
 };
 
 SimulationHooks& get_hooks();

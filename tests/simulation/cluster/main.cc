@@ -47,6 +47,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
   get_hooks().has_injected_fault = false;
   get_hooks().fastest_meta_clock = {};
   get_hooks().abandoned_inode_ids.clear();
+  get_hooks().split_source_ids.clear();
   Scenario scenario = draw_scenario();
   if (is_page_cache_only) {
     scenario.cluster.meta_count = 3;

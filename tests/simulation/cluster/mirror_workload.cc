@@ -155,6 +155,7 @@ class MirrorWorkload final : public Workload {
   Task<Status> split_mirror(MirrorCommand& command) {
     const Link link{draw_value({split_directory_id_, command.file.link.directory_id}),
                     fmt::format("split-{}", split_count_++)};
+    get_hooks().split_source_ids[link.name] = command.inode_id;
     RIDGE_CO_ASSIGN(const ChangeMirrorsReply reply,
                     co_await change_mirrors(command, {.action = MirrorAction::kSplit, .new_link = link}));
     const Generation generation = find_mirror(reply.previous_layout, command.mirror.id)->generation;
