@@ -795,6 +795,27 @@ SIMULATION_TEST_F(Incarnations, DiskOfAnEarlierRestoreLoses) {
   co_await expect_names_on_all_nodes("/created", "/discarded");
 }
 
+SIMULATION_TEST_F(Incarnations, DISABLED_DiskOfAnEarlierRestoreLosesIfTheClocksAreBehind) {
+  co_await start_cluster();
+  co_await back_up("/backups/1");
+  jump_wall_clocks(1000h);
+  co_await restore({"/backups/1"});
+  CO_ASSERT_OK(co_await put_file("/discarded", "/discarded"));
+  co_await sleep_for(2s);
+  const DiskSnapshot old_disk = copy_disk("meta-0");
+  jump_wall_clocks(-1000h);
+  co_await restore({"/backups/1"});
+  CO_ASSERT_OK(co_await put_file("/created", "/created"));
+  start_with_disk("meta-0", old_disk);
+  co_await sleep_for(20s);
+  for (const std::string& name : cluster.get_meta_names()) {
+    cluster.get_host(name).crash();
+    cluster.start_node(name);
+    co_await sleep_for(20s);
+  }
+  EXPECT_NE(co_await read_file("/discarded"), "/discarded") << "the disk of the earlier restore won";
+}
+
 SIMULATION_TEST_F(Incarnations, RestoredMajorityElectsALeaderDespiteADiskOfAnEarlierRestore) {
   co_await start_cluster();
   co_await back_up("/backups/1");

@@ -61,6 +61,18 @@ SIMULATION_TEST_F(EarlierContents, OnlyTheOwnerGetsTheBlobsAndChecksumsOfAStaleM
   EXPECT_EQ(contents.data.to_string(), kPublicText);
 }
 
+SIMULATION_TEST_F(EarlierContents, DISABLED_NewReaderCannotReadTheTruncatedBytesOfABlob) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_OK(co_await owner->set_attributes({}, private_id, {.size = 4}));
+  CO_ASSERT_OK(co_await set_mode(0644));
+  CO_ASSERT_ASSIGN(const GetLayoutReply layout, co_await get_private_layout(*other_user));
+  const BlobRef blob = get_first_blob(layout);
+  const uint64_t capability = find_capability(layout.chunks.at(0).capabilities, blob.blob_id);
+  const auto reply =
+      co_await other_user->get_connection().call_target(blob.target_id, make_read_request(blob, capability));
+  EXPECT_FALSE(reply && reply->data.to_string() == kPrivateText) << "a new reader got truncated bytes";
+}
+
 SIMULATION_TEST_F(EarlierContents, StaleMirrorServesItsUnchangedBytesToEveryReader) {
   CO_ASSERT_OK(co_await start_with_paused_resync());
   CO_ASSERT_OK(co_await set_mode(0644));
