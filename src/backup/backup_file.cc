@@ -132,6 +132,7 @@ Task<Status> BackupWriter::write_frame(uint32_t tag, Bytes payload) {
 
 Task<Status> BackupWriter::write_header(BackupHeader header) {
   RIDGE_CO_TRY(co_await file_->write(0, Bytes::take_string(make_key(kMagic, kFormatVersion))));
+  header.are_permissions_logged = true;
   summary_ = {.header = std::move(header), .size_bytes = kPreambleBytes};
   co_return co_await write_frame(kHeaderTag, Bytes::take_string(encode(summary_.header)));
 }

@@ -16,6 +16,7 @@ struct BackupHeader {
   uint64_t cluster_id = 0;
   WallTime creation_time;
   std::vector<raft::Position> positions;  // Of each group, by shard id.
+  bool are_permissions_logged = false;    // Set by the writer. False before format version 5.
 };
 
 struct BackupSummary {

@@ -242,8 +242,7 @@ Status visit_differences(InodeRecords& records, SummarySelector select_newer_sum
   return records.visit_records([&](InodeId inode_id, const InodeRecord& record) {
     const std::string_view kind = get_change_kind(record, select_newer_summary(record));
     const std::optional<Permissions> permissions = find_changed_permissions(record);
-    const bool has_permission_change =
-        permissions || (record.older && record.has_unknown_permissions && kind.empty());
+    const bool has_permission_change = permissions || (record.older && record.has_unknown_permissions);
     if (kind.empty() && !has_permission_change) return;
     const std::string path =
         make_path(records, record.older ? get_older_summary : select_newer_summary, inode_id);
@@ -289,6 +288,12 @@ Task<Result<std::optional<WallTime>>> compare_with_change_log(ClusterConnection&
       status = add_context(shard_end_time.error(), "the list of changes is incomplete");
     else if (*shard_end_time)
       end_time = std::max({end_time, *shard_end_time, std::optional(header.creation_time)});
+  }
+  // Such a log has no record of a change of the root directory.
+  if (!header.are_permissions_logged) {
+    InodeRecord record = records.load_record(kRootInode);
+    record.has_unknown_permissions = true;
+    records.store_record(kRootInode, record);
   }
   for (const InodeId inode_id : unreadable_inode_ids) {
     InodeRecord record = records.load_record(inode_id);

@@ -126,8 +126,19 @@ def test_backup_is_restored_after_resync(cluster: Cluster, has_later_backup: boo
     cluster.run_local("up")
     cluster.run("repair", "wait", "--timeout", "2m")
     assert describe_tree(cluster.mount()) == json.loads((cluster.directory / "manifest.json").read_text())
-    assert cluster.run("backup", "diff", cluster.directory / "backup", "--disks-are-current").stdout == b""
+    result = cluster.run("backup", "diff", cluster.directory / "backup", "--disks-are-current")
+    assert result.stdout == b"permissions ridge:/\n"  # These releases did not log the root directory.
     cluster.run("fsck")
+
+
+@pytest.mark.parametrize("cluster", ["0.4.0-permissions"], indirect=True)
+def test_diff_names_each_inode_whose_permissions_may_have_changed(cluster: Cluster) -> None:
+    changes: dict[str, list[str]] = {}
+    for row in cluster.run_json("backup", "diff", cluster.directory / "backup"):
+        changes.setdefault(row["path"], []).append(row["change"])
+    assert changes == {"/": ["permissions"], "/plain": ["permissions"],
+                       "/renamed": ["renamed", "permissions"], "/directory": ["renamed", "permissions"],
+                       "/written": ["changed", "permissions"]}
 
 
 def test_target_whose_version_cannot_be_raised_serves_reads(tmp_path: Path) -> None:
