@@ -18,4 +18,4 @@ files of the test, and five failed. Resync also rewrites the data in stripes, so
 | Decide in the shard | Each shard sees the same free space, in steps of an eighth and late, so all of them would spend it |
 
 Two commands see each other only through the reservations, a second or two later. They can together exceed the free space; a conversion then rolls back as before.
-The estimate ignores how the free space is spread over the failure domains.
+The [failure domains](bugs/extend-ignores-failure-domains.md) were added later.

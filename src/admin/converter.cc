@@ -79,13 +79,10 @@ class Converter {
   }
 
   Task<Status> claim_space(const FileLayout& layout, const ConversionPlan& plan) {
-    SpaceAdmission::Demand demand;
-    for (const MirrorChange& addition : plan.additions) {
-      demand.added_bytes += estimate_added_bytes(layout, addition);
-      if (addition.action == MirrorAction::kAddParity) demand.rewritten_bytes += get_allocated_bytes(layout);
-    }
+    RIDGE_CO_ASSIGN(SpaceAdmission::Demand demand,
+                    co_await estimate_demand(fetcher_, inode_id_, layout, plan.additions));
     demand.frees_space = !plan.removals.empty() || demand.rewritten_bytes > 0;
-    RIDGE_CO_ASSIGN(claim_, co_await admission_.claim_space(demand));
+    RIDGE_CO_ASSIGN(claim_, co_await admission_.claim_space(std::move(demand)));
     co_return {};
   }
 

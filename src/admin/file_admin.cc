@@ -189,7 +189,9 @@ Task<Result<ChangeMirrorsReply>> FileAdmin::extend_mirrors(InodeId inode_id, Mir
   if (change.is_dry_run) co_return co_await change_mirrors(inode_id, std::move(change));
   SpaceAdmission& admission = implementation_->space_admission;
   RIDGE_CO_ASSIGN(const FileLayout layout, co_await implementation_->fetcher.fetch_layout(inode_id));
-  auto claim = co_await admission.claim_space({estimate_added_bytes(layout, change)});
+  RIDGE_CO_ASSIGN(SpaceAdmission::Demand demand, co_await estimate_demand(implementation_->fetcher, inode_id,
+                                                                          layout, std::span(&change, 1)));
+  auto claim = co_await admission.claim_space(std::move(demand));
   RIDGE_CO_TRY(claim);
   Result<ChangeMirrorsReply> reply = co_await change_mirrors(inode_id, std::move(change));
   if (reply) admission.release_after_reservation(std::move(*claim));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/cluster_view.h"
+#include "layout/sources.h"
 #include "protocol/space_messages.h"
 
 namespace ridge {
@@ -20,24 +21,83 @@ Task<> hold_claim(std::unique_ptr<SpaceAdmission::Claim> claim) {
   claim.reset();
 }
 
-}  // namespace
-
-uint64_t estimate_added_bytes(const FileLayout& layout, const MirrorChange& change) {
-  const uint64_t data_bytes = get_allocated_bytes(layout);
-  uint64_t parity_bytes = 0;
-  if (change.geometry.has_parity()) {
-    const Mirror parity{.kind = MirrorKind::kParity, .geometry = change.geometry};
-    parity_bytes = data_bytes / kChunkSize * get_mirror_bytes(parity, kChunkSize) +
-                   get_mirror_bytes(parity, data_bytes % kChunkSize);
-  }
-  if (change.action == MirrorAction::kAddParity) return parity_bytes;
-  uint64_t mirror_count = change.action == MirrorAction::kAddDataMirrors ? change.count : 0;
+// Returns the number of data mirrors that `change` adds.
+uint32_t count_added_mirrors(const FileLayout& layout, const MirrorChange& change) {
+  uint32_t mirror_count = change.action == MirrorAction::kAddDataMirrors ? change.count : 0;
   if (change.action == MirrorAction::kExtendToTotal) {
     const uint32_t present_count = std::ranges::count(layout.mirrors, MirrorKind::kData, &Mirror::kind);
     mirror_count = change.count - std::min(change.count, present_count);
   }
   // The shard refuses a higher count, and names that cause.
-  return mirror_count > kMaxDataMirrorCount ? 0 : mirror_count * (data_bytes + parity_bytes);
+  return mirror_count > kMaxDataMirrorCount ? 0 : mirror_count;
+}
+
+uint64_t count_parity_bytes(uint64_t data_bytes, Geometry geometry) {
+  if (!geometry.has_parity()) return 0;
+  const Mirror parity{.kind = MirrorKind::kParity, .geometry = geometry};
+  return data_bytes / kChunkSize * get_mirror_bytes(parity, kChunkSize) +
+         get_mirror_bytes(parity, data_bytes % kChunkSize);
+}
+
+// Returns where the current copies of the file's bytes are.
+Task<Result<BytesByDomain>> locate_current_bytes(const LayoutFetcher& fetcher, InodeId inode_id) {
+  BytesByDomain byte_counts;
+  for (ChunkIndex next_index = 0; next_index != kEndChunkIndex;) {
+    RIDGE_CO_ASSIGN(const GetLayoutReply page,
+                    co_await fetcher.fetch_page(inode_id, next_index, kMaxChunkPageSize));
+    next_index = page.end_chunk_index;
+    const std::shared_ptr<const ClusterMap> map = fetcher.get_connection().get_map();
+    for (const Chunk& chunk : page.chunks) {
+      for (const ChunkCopy& copy : chunk.copies) {
+        if (copy.generation != chunk.generation) continue;
+        for (const Extent& extent : resolve_extents(copy, copy.data_ranges)) {
+          if (extent.layer == nullptr) continue;
+          if (const TargetInfo* target = map->find_target(extent.layer->units[extent.unit_index].target_id))
+            byte_counts[target->domain_id] += extent.range.size();
+        }
+      }
+    }
+  }
+  co_return byte_counts;
+}
+
+}  // namespace
+
+Task<Result<SpaceAdmission::Demand>> estimate_demand(const LayoutFetcher& fetcher, InodeId inode_id,
+                                                     const FileLayout& layout,
+                                                     std::span<const MirrorChange> additions) {
+  const uint64_t data_bytes = get_allocated_bytes(layout);
+  SpaceAdmission::Demand demand;
+  if (data_bytes == 0) co_return demand;
+  uint32_t added_mirror_count = 0;
+  uint32_t stripe_width = 0;
+  for (const MirrorChange& addition : additions) {
+    const Geometry geometry = addition.geometry;
+    const uint64_t parity_bytes = count_parity_bytes(data_bytes, geometry);
+    const uint32_t mirror_count = count_added_mirrors(layout, addition);
+    added_mirror_count += mirror_count;
+    demand.added_bytes += mirror_count * (data_bytes + parity_bytes);
+    if (addition.action == MirrorAction::kAddParity) {
+      demand.added_bytes += parity_bytes;
+      demand.rewritten_bytes += data_bytes;
+    }
+    if (geometry.has_parity()) {
+      stripe_width =
+          std::max<uint32_t>(stripe_width, get_unit_count(std::min(data_bytes, kChunkSize), geometry) +
+                                               geometry.parity_unit_count);
+    }
+  }
+  if (stripe_width > 0) {
+    // All units of a stripe are new, and they can share domains with other mirrors.
+    demand.domain_count = stripe_width;
+  } else if (added_mirror_count > 0) {
+    demand.domain_count =
+        added_mirror_count + std::ranges::count_if(layout.mirrors, [&](const Mirror& mirror) {
+          return mirror.kind == MirrorKind::kData && is_mirror_current(layout, mirror);
+        });
+    RIDGE_CO_ASSIGN(demand.present_bytes, co_await locate_current_bytes(fetcher, inode_id));
+  }
+  co_return demand;
 }
 
 SpaceAdmission::Claim::Claim(SpaceAdmission& admission, uint64_t byte_count)
@@ -60,8 +120,9 @@ Task<Result<std::unique_ptr<SpaceAdmission::Claim>>> SpaceAdmission::claim_space
   while (!has_space(demand)) {
     if (measurement_.is_final) {
       co_return make_error(ErrorCode::kNoSpace,
-                           "the new mirrors need {} bytes, and {} are available; delete files or add servers",
-                           demand.added_bytes, measurement_.available_bytes);
+                           "the new mirrors need {} bytes, and {} are available in suitable failure domains; "
+                           "delete files or add servers",
+                           demand.added_bytes, count_usable_bytes(measurement_.available_bytes, demand));
     }
     co_await claim_released_.wait_for(kRetryInterval);
     RIDGE_CO_TRY(co_await measure_space(true));
@@ -73,11 +134,26 @@ void SpaceAdmission::release_after_reservation(std::unique_ptr<Claim> claim) {
   if (claim) delayed_releases_.spawn(hold_claim(std::move(claim)));
 }
 
+uint64_t SpaceAdmission::count_usable_bytes(BytesByDomain free_bytes, const Demand& demand) const {
+  // The claims count as files whose present copies are in the same domains as those of this one.
+  const double file_count =
+      1 + static_cast<double>(measurement_.claimed_bytes) / static_cast<double>(demand.added_bytes);
+  uint64_t present_bytes = 0;
+  for (const auto& [domain_id, byte_count] : demand.present_bytes) {
+    const auto scaled_bytes = static_cast<uint64_t>(static_cast<double>(byte_count) * file_count);
+    free_bytes[domain_id] += scaled_bytes;
+    present_bytes += scaled_bytes;
+  }
+  const uint64_t placeable_bytes = count_placeable_bytes(free_bytes, demand.domain_count);
+  return placeable_bytes - std::min(placeable_bytes, present_bytes);
+}
+
 bool SpaceAdmission::has_space(const Demand& demand) const {
-  const uint64_t available_bytes = measurement_.available_bytes;
+  const uint64_t available_bytes = count_usable_bytes(measurement_.available_bytes, demand);
   const uint64_t total_bytes = measurement_.claimed_bytes + demand.added_bytes + demand.rewritten_bytes;
   if (!demand.frees_space) return total_bytes <= available_bytes;
-  if (measurement_.is_final) return demand.added_bytes <= available_bytes + measurement_.reserve_bytes;
+  if (measurement_.is_final)
+    return demand.added_bytes <= count_usable_bytes(measurement_.resync_bytes, demand);
   return total_bytes <= (measurement_.claimed_bytes > 0 ? available_bytes / 2 : available_bytes);
 }
 
@@ -95,12 +171,13 @@ Task<Status> SpaceAdmission::measure_space(bool should_check_activity) {
     const TargetInfo& target = view.map.targets[index];
     const TargetReport& report = view.targets[index];
     if (!is_target_usable(target)) continue;
-    measurement.available_bytes +=
+    const uint64_t available_bytes =
         report.is_reachable ? report.status.available_bytes : target.available_bytes;
-    measurement.reserve_bytes += target.resync_reserve_bytes;
+    measurement.available_bytes[target.domain_id] += available_bytes;
+    measurement.resync_bytes[target.domain_id] += available_bytes + target.resync_reserve_bytes;
   }
   measurement.expiry_time = get_time() + kMeasurementLifetime;
-  measurement_ = measurement;
+  measurement_ = std::move(measurement);
   co_return {};
 }
 

@@ -1,15 +1,15 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
+#include "admin/layout_fetcher.h"
 #include "cluster/connection.h"
+#include "layout/writable_space.h"
 #include "protocol/mirror_messages.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
-
-// Returns the size of the blobs that `change` adds to a file with `layout`.
-uint64_t estimate_added_bytes(const FileLayout& layout, const MirrorChange& change);
 
 // Admits the new mirrors of concurrent calls, in order, as far as the cluster has space for them. A mirror
 // reserves its space at once, so one that never fits would keep all clients from writing.
@@ -23,6 +23,9 @@ class SpaceAdmission {
     // Blobs are deleted afterwards. Such claims together leave half of the free space to writers, but a
     // single one may also use the resync reserves.
     bool frees_space = false;
+    // Each chunk is spread over this many failure domains, by its new blobs and those in `present_bytes`.
+    uint32_t domain_count = 1;
+    BytesByDomain present_bytes;
   };
 
   // Counts as used space until it is destroyed, which must precede the SpaceAdmission's destruction.
@@ -49,12 +52,14 @@ class SpaceAdmission {
   // What the cluster reported.
   struct Measurement {
     TimePoint expiry_time;
-    uint64_t available_bytes = 0;
-    uint64_t reserve_bytes = 0;
+    BytesByDomain available_bytes;
+    BytesByDomain resync_bytes;  // Includes the resync reserves.
     uint64_t claimed_bytes = 0;  // Of all claims that existed at its start or were made since.
     bool is_final = false;       // No claim existed, and no space was being freed.
   };
 
+  // Returns the part of `free_bytes` that `demand` and the present claims can use.
+  uint64_t count_usable_bytes(BytesByDomain free_bytes, const Demand& demand) const;
   bool has_space(const Demand& demand) const;
   Task<Status> measure_space(bool should_check_activity);
 
@@ -66,5 +71,10 @@ class SpaceAdmission {
   Condition claim_released_;
   TaskGroup delayed_releases_;
 };
+
+// Returns what `additions` need for the file with `layout`. It does not set `frees_space`.
+Task<Result<SpaceAdmission::Demand>> estimate_demand(const LayoutFetcher& fetcher, InodeId inode_id,
+                                                     const FileLayout& layout,
+                                                     std::span<const MirrorChange> additions);
 
 }  // namespace ridge

@@ -5,6 +5,10 @@
 namespace ridge {
 
 uint64_t count_placeable_bytes(const BytesByDomain& available_bytes, const FileLayout& layout) {
+  return count_placeable_bytes(available_bytes, get_required_domain_count(layout));
+}
+
+uint64_t count_placeable_bytes(const BytesByDomain& available_bytes, uint32_t domain_count) {
   std::vector<uint64_t> sizes;
   uint64_t remaining_bytes = 0;
   for (const auto& [domain_id, size] : available_bytes) {
@@ -12,7 +16,7 @@ uint64_t count_placeable_bytes(const BytesByDomain& available_bytes, const FileL
     remaining_bytes += size;
   }
   std::ranges::sort(sizes, std::greater());
-  const size_t width = std::min<size_t>(sizes.size(), get_required_domain_count(layout));
+  const size_t width = std::min<size_t>(sizes.size(), domain_count);
   // No domain takes more than one of `width` shares. So the domains after the `index` largest ones must take
   // the other shares.
   uint64_t placeable_bytes = remaining_bytes;

@@ -12,6 +12,8 @@ using BytesByDomain = absl::flat_hash_map<DomainId, uint64_t>;
 
 // Returns the bytes of blobs that fit if each chunk is spread over as many domains as `layout` requires.
 uint64_t count_placeable_bytes(const BytesByDomain& available_bytes, const FileLayout& layout);
+// The same for `domain_count` domains.
+uint64_t count_placeable_bytes(const BytesByDomain& available_bytes, uint32_t domain_count);
 
 // Returns the size of the large file whose mirrors and parity occupy `stored_bytes`.
 uint64_t get_logical_bytes(const FileLayout& layout, uint64_t stored_bytes);

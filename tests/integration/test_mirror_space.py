@@ -48,3 +48,16 @@ def test_extension_that_does_not_fit_leaves_the_space_to_writers(start_cluster):
     cluster.run("mirror", "extend", "-N", 3, "ridge:/run/0", exit_code=3)
     assert count_mirrors(cluster, paths) == [1]
     cluster.write_file("/checkpoint", make_bytes(8 * MIB))
+
+
+@pytest.mark.parametrize("arguments", [("extend", "--total", 2), ("convert", "-N", 2)])
+def test_mirrors_need_space_in_another_failure_domain(start_cluster, arguments):
+    cluster = start_cluster("--capacity", "32M", storage_count=2)
+    cluster.run_local("up", "--storage", 3, "--capacity", "400M")
+    paths = write_files(cluster, 48, make_bytes(2 * MIB), mirror_count=1)
+    result = cluster.run("mirror", *arguments, "-r", "ridge:/run", exit_code=3)
+    assert b"the new mirrors need" in result.stderr
+    assert set(count_mirrors(cluster, paths)) == {1, 2}
+    [report] = cluster.run_json("resync", "wait", "--timeout", "4m", exit_code=None)
+    # The last free bytes of each small server can be too few for a file.
+    assert report["unplaceable_file_count"] <= 2
