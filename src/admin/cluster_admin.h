@@ -57,6 +57,9 @@ struct WaitResult {
 struct WaitOptions {
   TimePoint deadline = TimePoint::max();
   std::function<void(const WaitResult&)> report_progress;  // Optional. Called about once a second.
+  // A file does not count as lost if it only lacks bytes that were never saved, and its other bytes meet the
+  // wait's condition.
+  bool is_for_maintenance = false;
 };
 
 // Waits until all that was saved before the call is protected, also while writers continue. A file is

@@ -57,7 +57,9 @@ class ClusterWait {
   }
 
   Task<Result<EmptyReply>> wait_for_shard(uint64_t map_epoch, ShardId shard_id) {
-    WaitForShardRequest request{.map_epoch = map_epoch, .is_repair_only = is_repair_only_};
+    WaitForShardRequest request{.map_epoch = map_epoch,
+                                .is_repair_only = is_repair_only_,
+                                .is_for_maintenance = options_.is_for_maintenance};
     WaitForShardReply& reply = replies_[to_integer(shard_id) - 1];
     do {
       RIDGE_CO_ASSIGN(reply, co_await connection_.call_shard(shard_id, request));

@@ -91,6 +91,7 @@ Status check_majority_remains(const ClusterMap& map, const std::vector<MetaNodeI
 
 // Repair waits for the other servers, and resync for the files whose only fresh copy is on one server.
 Task<Result<WaitResult>> wait_for_redundancy(ClusterConnection& connection, WaitOptions options) {
+  options.is_for_maintenance = true;
   RIDGE_CO_ASSIGN(const WaitResult result, co_await wait_for_repair(connection, options));
   if (result.outcome != WaitOutcome::kProtected) co_return result;
   co_return co_await wait_for_resync(connection, std::move(options));

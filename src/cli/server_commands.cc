@@ -56,6 +56,7 @@ Task<Status> send_server_action(ClusterConnection& connection, ServerAction acti
 
 Task<Result<WaitResult>> remove_after_drain(std::shared_ptr<ServerArguments> arguments, uint64_t map_epoch,
                                             ClusterConnection& connection, WaitOptions options) {
+  options.is_for_maintenance = true;
   RIDGE_CO_ASSIGN(const WaitResult result, co_await wait_for_repair(connection, std::move(options)));
   if (result.outcome == WaitOutcome::kProtected)
     RIDGE_CO_TRY(co_await send_server_action(connection, ServerAction::kRemove, *arguments, map_epoch));

@@ -125,8 +125,9 @@ struct WaitForShardRequest {
   using Reply = WaitForShardReply;
 
   uint64_t map_epoch = 0;
-  uint64_t barrier = 0;         // Zero in the first call, then that of the previous reply.
-  bool is_repair_only = false;  // Waits only for the replacement of blobs.
+  uint64_t barrier = 0;             // Zero in the first call, then that of the previous reply.
+  bool is_repair_only = false;      // Waits only for the replacement of blobs.
+  bool is_for_maintenance = false;  // See WaitOptions.
 };
 
 struct CountExposedFilesReply {

@@ -84,6 +84,19 @@ void ResyncQueue::fill_buffer(Leadership& leadership, QueueSection section) {
                     });
 }
 
+std::optional<InodeId> ResyncQueue::find_next_file(Transaction& transaction, QueueSection section,
+                                                   uint64_t& position) {
+  std::optional<InodeId> inode_id;
+  transaction.scan(make_entry_key({section, position}), make_entry_key({section, UINT64_MAX}),
+                   [&](std::string_view key, std::string_view value) {
+                     key.remove_prefix(sizeof(FileKey) + sizeof(QueueSection));
+                     position = take_key_component<uint64_t>(key) + 1;
+                     inode_id = take_key_component<InodeId>(value);
+                     return false;
+                   });
+  return inode_id;
+}
+
 std::optional<InodeId> ResyncQueue::pop(Leadership& leadership, QueueSection section) {
   std::deque<InodeId>& buffer = readers_[to_integer(section)].buffer;
   if (buffer.empty() && has_unread(section)) fill_buffer(leadership, section);

@@ -36,6 +36,10 @@ class ResyncQueue {
   SectionCounts get_lengths() const;
   static std::string make_entry_key(const QueueEntry& entry);
 
+  // Returns the first file of `section` at or after `position`, and advances `position` past it.
+  static std::optional<InodeId> find_next_file(Transaction& transaction, QueueSection section,
+                                               uint64_t& position);
+
   // Returns the next file behind the section's cursor. The file may have left the section since.
   std::optional<InodeId> pop(Leadership& leadership, QueueSection section);
   bool has_unread(QueueSection section) const;

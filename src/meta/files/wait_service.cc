@@ -20,6 +20,19 @@ constexpr int kMaxExposedStepCount = 16;
 // Tells a later call that the wait has begun. No real barrier has this timestamp.
 constexpr uint64_t kPendingBarrier = 1;
 
+// True if a stop of a server, or with `is_repair_only` its removal, could affect the chunk's saved bytes.
+bool blocks_maintenance(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
+                        bool is_repair_only) {
+  const auto needs_replacement = [&](const BlobRef& blob) {
+    return blob != kUnsavedBlob &&
+           (!is_blob_available(blob, map) || map.find_target(blob.target_id)->is_draining);
+  };
+  if (has_blob(chunk, needs_replacement)) return true;
+  if (is_repair_only || !has_redundancy(layout)) return false;
+  const RangeList saved_ranges = subtract_ranges({{0, kChunkSize}}, find_lost_ranges(chunk, map));
+  return assess_chunk(layout, chunk, map, saved_ranges).fault_tolerance == 0;
+}
+
 }  // namespace
 
 void WaitService::add_handlers(RpcService& service) {
@@ -61,6 +74,29 @@ WaitForShardReply WaitService::assess_wait(const WaitForShardRequest& request) {
   return reply;
 }
 
+Task<uint64_t> WaitService::count_merely_unsaved_files(bool is_repair_only) {
+  absl::flat_hash_set<InodeId> inode_ids;  // A retry moves a file to the end of the section.
+  for (uint64_t position = 0;;) {
+    const std::optional<InodeId> inode_id =
+        ResyncQueue::find_next_file(*BackgroundTransaction(state_.leadership), QueueSection::kLost, position);
+    if (!inode_id) co_return inode_ids.size();
+    for (ChunkIndex next_index = 0; next_index != kEndChunkIndex && !inode_ids.contains(*inode_id);) {
+      co_await state_.leadership.yield_to_requests();
+      const BackgroundTransaction transaction(state_.leadership);
+      const std::optional<Inode> inode = state_.find_file(*transaction, *inode_id);
+      if (!inode || inode->links.empty() || inode->contents.layout.chunk_counts.lost == 0) break;
+      const ChunkTable::Page page =
+          state_.chunks.read_chunks(*transaction, *inode, next_index, kEndChunkIndex, kChunkPageSize);
+      for (const Chunk& chunk : page.chunks) {
+        if (blocks_maintenance(inode->contents.layout, chunk, state_.shard.get_map(), is_repair_only))
+          co_return inode_ids.size();
+      }
+      next_index = page.end_index;
+      if (next_index == kEndChunkIndex) inode_ids.insert(*inode_id);
+    }
+  }
+}
+
 Task<Result<WaitForShardReply>> WaitService::wait_for_shard(const Identity& /*identity*/,
                                                             WaitForShardRequest request) {
   RIDGE_CO_TRY(co_await state_.adopt_map(request.map_epoch));
@@ -81,6 +117,12 @@ Task<Result<WaitForShardReply>> WaitService::wait_for_shard(const Identity& /*id
   for (Backoff backoff(1ms, 10ms); !reply.is_finished && get_time() < deadline;
        reply = assess_wait(request)) {
     co_await backoff.wait();
+  }
+  if (reply.is_finished && request.is_for_maintenance && reply.lost_file_count > 0) {
+    const uint64_t unsaved_count = co_await count_merely_unsaved_files(request.is_repair_only);
+    reply.lost_file_count = std::max(reply.lost_file_count, state_.totals.get().counts.lost_file_count);
+    reply.lost_file_count -= std::min(reply.lost_file_count, unsaved_count);
+    reply.failed_save_file_count += unsaved_count;
   }
   if (reply.is_finished) co_await wait_for_earlier_commits(state_.leadership);
   co_return reply;

@@ -127,3 +127,28 @@ def test_marked_file_stays_listed_until_it_is_replaced(cluster: Cluster) -> None
             file.read(1)
     cluster.write_file("/limited/log", b"new")
     check_cluster(cluster)
+
+
+@select_scenarios("failed_save")
+def test_marked_file_blocks_no_maintenance(cluster: Cluster) -> None:
+    mount_point = recover_cluster(cluster)
+    server = cluster.get_layout("/limited/log")["mirrors"][0]["servers"][0]
+    cluster.run("wait-to-stop", server, "--timeout", "2m")
+    cluster.run_local("up", "--storage", len(cluster.run_json("server", "list")) + 1)
+    cluster.run("server", "remove", server, "--timeout", "2m")
+    assert all(server not in mirror["servers"] for mirror in cluster.get_layout("/limited/log")["mirrors"])
+    cluster.run_local("kill", server)
+    with (mount_point / "limited/log").open("rb", buffering=0) as file:
+        assert file.read(5) == b"saved"
+    assert [row["path"] for row in cluster.run_json("lost", "list", exit_code=None)] == ["/limited/log"]
+
+
+@select_scenarios("failed_save")
+def test_marked_file_blocks_maintenance_if_its_saved_bytes_are_lost(cluster: Cluster) -> None:
+    recover_cluster(cluster)
+    servers = {name for mirror in cluster.get_layout("/limited/log")["mirrors"] for name in mirror["servers"]}
+    cluster.run_local("wipe", *servers)
+    cluster.run_local("up")
+    cluster.run("repair", "wait", "--timeout", "2m", exit_code=3)
+    [report] = cluster.run_json("wait-to-stop", min(servers), "--timeout", "2m", exit_code=3)
+    assert report["lost_file_count"] == cluster.get_status()["lost_file_count"]
