@@ -6,6 +6,14 @@
 #include "client/save_check.h"
 
 namespace ridge {
+namespace {
+
+// Returns the newest generation whose lost bytes do not fail the resync for a sync.
+Generation get_lost_base_generation(Generation written_generation, const UnsyncedRanges& unchecked_ranges) {
+  return std::min(written_generation, unchecked_ranges.get_first_generation() - 1);
+}
+
+}  // namespace
 
 void FileWriter::record_unsynced_ranges(const Change& change, Generation generation) {
   const RangeList file_ranges = change.get_file_ranges();
@@ -50,8 +58,8 @@ Task<Status> FileWriter::synchronize_mirrors(Credentials credentials) {
   // A commit updates only the mirrors that were in sync, so one that was added may still be stale.
   const Generation generation = written_generation_;
   if (layout_->sync_mode != SyncMode::kImmediate || generation <= synchronized_generation_) co_return {};
-  RIDGE_CO_TRY(co_await context_.resync_file(
-      credentials, inode_id_, std::min(generation, unchecked_ranges_.get_first_generation() - 1)));
+  RIDGE_CO_TRY(co_await context_.resync_file(credentials, inode_id_,
+                                             get_lost_base_generation(generation, unchecked_ranges_)));
   synchronized_generation_ = std::max(synchronized_generation_, generation);
   co_return {};
 }
@@ -78,6 +86,7 @@ std::optional<SaveCheck> FileWriter::plan_save_check(const Caller& caller, SyncC
   if (!is_immediate && check.intact_ranges.empty()) return std::nullopt;
   if (store_time == TimePoint::max() || is_store_recent(store_time, call.start_time)) return std::nullopt;
   if (call.kind != SyncKind::kUnlock) check.ranges = unite_ranges(check.ranges, check.intact_ranges);
+  check.lost_base_generation = get_lost_base_generation(written_generation_, unchecked_ranges_);
   return check;
 }
 

@@ -37,6 +37,13 @@ Task<Status> check_saved_ranges(ClientContext& context, Credentials credentials,
                            format_ranges(lost_ranges));
     }
     if (reply->is_file_intact) break;
+    // A mirror command has followed the commit. One that follows this resync is concurrent with the call.
+    if (reply->needs_resync && check.lost_base_generation) {
+      RIDGE_CO_TRY(co_await context.resync_file(request.header.credentials, inode_id,
+                                                *std::exchange(check.lost_base_generation, std::nullopt)));
+      deadline = get_time() + kStoreRetryPeriod;
+      continue;
+    }
     const uint64_t end_offset = std::min(reply->end_offset, page.back().end);
     if (end_offset > ranges.front().begin) {
       while (!ranges.empty() && ranges.front().end <= end_offset) ranges = ranges.subspan(1);

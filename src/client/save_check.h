@@ -19,6 +19,8 @@ struct SaveCheck {
   bool should_be_readable = false;
   // Optional. It gets FileLayout::discarded_generations of each reply.
   std::function<void(std::span<const DiscardedGenerations>)> record_restores;
+  // If set, the stale mirrors of an immediate file are resynced, with this argument for resync_file().
+  std::optional<Generation> lost_base_generation;
 };
 
 // Returns kDataUnavailable for lost bytes. Waits up to kStoreRetryPeriod for the other requirements, while

@@ -18,6 +18,7 @@ struct CheckSavedRangesReply {
   std::optional<Error> obstacle;
   bool is_file_intact = false;  // All of its bytes meet them, so the fields above are not set.
   std::vector<DiscardedGenerations> discarded_generations;  // Of the layout.
+  bool needs_resync = false;                                // The file has immediate sync and a stale mirror.
 };
 
 // Checks `ranges` in the file's present layout. With SyncMode::kImmediate, the targets of their blobs must

@@ -93,6 +93,8 @@ Status SaveCheckService::assess_page(RequestContext& context, const CheckSavedRa
   assessment.reply.is_file_intact =
       !is_immediate && !request.should_be_readable && state_.is_known_intact(layout);
   if (assessment.reply.is_file_intact) return {};
+  assessment.reply.needs_resync =
+      is_immediate && has_stale_mirror(layout) && !RIDGE_IS_BUG_PLANTED("immediate-sync-ignores-new-mirror");
 
   // A second assessment has answers from before this map.
   const bool is_first_assessment = check.missing_blob_ids.empty() && check.unreachable_target_ids.empty();

@@ -205,3 +205,30 @@ def test_immediate_copy_ends_beside_conversions(start_cluster, tmp_path):
         conversion_count += 1
     assert (upload.communicate()[1], upload.returncode) == (b"", 0)
     assert cluster.read_file("/file") == contents
+
+
+@pytest.mark.parametrize("call", ["fsync", "close"])
+@pytest.mark.parametrize("commands_before_write, commands_after_write", [
+    (["extend"], ["extend", "delete --mirror-id 2"]),
+    (["extend", "set --mirror-id 2 --flags nosync"], ["set --mirror-id 2 --flags ^nosync"]),
+    ([], ["extend"]),
+    ([], ["extend --ec 2+1 --mirror-id 1"]),
+], ids=["replacement", "nosync", "mirror", "parity"])
+def test_immediate_sync_updates_a_mirror_that_became_stale_after_the_save(
+    start_cluster, call, commands_before_write, commands_after_write
+):
+    cluster = start_cluster(storage_count=4)
+    cluster.run("resync", "pause")
+    cluster.run("mirror", "create", "-N", 1, "--sync", "immediate", "ridge:/file")
+    for command in commands_before_write:
+        cluster.run("mirror", *command.split(), "ridge:/file")
+    with start_python(WRITER_SOURCE, cluster.mount() / "file") as writer:
+        save_in_background(cluster, writer, 8192)
+        for command in commands_after_write:
+            cluster.run("mirror", *command.split(), "ridge:/file")
+        assert cluster.get_layout("/file")["fault_tolerance"] == 0
+        assert run_statement(writer, f"os.{call}(descriptor)") == "ok"
+        layout = cluster.get_layout("/file")
+        assert {mirror["state"] for mirror in layout["mirrors"]} == {"in-sync"}
+    cluster.run_local("wipe", layout["mirrors"][0]["servers"][0])
+    assert cluster.read_file("/file") == b"x" * 8192

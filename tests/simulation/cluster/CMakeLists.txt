@@ -73,6 +73,7 @@ ridge_add_planted_bug_test(late-create-replaces-file "wrong names: created file"
 ridge_add_planted_bug_test(late-disk-declared-lost "intact disk declared lost" --fault swap-storage-disks)
 ridge_add_planted_bug_test(layout-change-not-logged "data loss by a restore")
 ridge_add_planted_bug_test(immediate-patch-with-one-copy "immediate file")
+ridge_add_planted_bug_test(immediate-sync-ignores-new-mirror "an immediate sync left a stale mirror")
 ridge_add_planted_bug_test(immediate-sync-trusts-map "false confirmation: an immediate sync")
 ridge_add_planted_bug_test(late-blob-not-confirmed "false confirmation: a put")
 ridge_add_planted_bug_test(lease-overlaps-own-change "stale read|wrong names")

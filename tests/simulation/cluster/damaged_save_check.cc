@@ -1,5 +1,6 @@
 #include "simulation/cluster/damaged_save_check.h"
 
+#include "admin/file_admin.h"
 #include "layout/health.h"
 #include "meta/files/outage_counter.h"
 #include "simulation/cluster/hooks.h"
@@ -67,6 +68,23 @@ Task<> check_immediate_sync(SimulatedCluster& cluster, Client& client, Link link
   EXPECT_OK(co_await cluster.wait_until_ready());
 }
 
+Task<> check_sync_after_extension(Client& client, Link link) {
+  const Policy policy{.data_mirror_count = 1, .sync_mode = SyncMode::kImmediate};
+  CO_ASSERT_ASSIGN(const Attributes attributes,
+                   co_await client.put_file({}, link, ByteChain(), {.policy = policy}));
+  CO_ASSERT_ASSIGN(OpenFile file, co_await client.open_file({}, attributes.inode_id, O_WRONLY));
+  CO_ASSERT_OK(co_await file.write(0, Bytes::copy_from("record")));
+  co_await sleep_for(kSaveTime);
+  FileAdmin admin(client.get_shard_caller(), {});
+  CO_ASSERT_OK(co_await admin.change_mirrors(attributes.inode_id,
+                                             {.action = MirrorAction::kAddDataMirrors, .count = 1}));
+  EXPECT_OK(co_await file.sync());
+  CO_ASSERT_ASSIGN(const InodeReply synced, co_await client.get_namespace().get_inode(
+                                                {}, attributes.inode_id, {.access = kReadAccess}));
+  EXPECT_FALSE(has_stale_mirror(*synced.layout))
+      << "false confirmation: an immediate sync left a stale mirror";
+}
+
 }  // namespace
 
 Task<> check_damaged_saves(SimulatedCluster& cluster, Client& client, const Scenario& scenario) {
@@ -77,6 +95,8 @@ Task<> check_damaged_saves(SimulatedCluster& cluster, Client& client, const Scen
     co_await check_put(cluster, client, link, draw_policy(scenario));
   else if (check_index == 1 || scenario.get_domain_count() < 3)
     co_await check_sync_after_close(cluster, client, link, draw_policy(scenario));
+  else if (draw_boolean(0.3))
+    co_await check_sync_after_extension(client, link);
   else
     co_await check_immediate_sync(cluster, client, link);
   EXPECT_OK(co_await client.get_namespace().unlink({}, link.directory_id, link.name));
