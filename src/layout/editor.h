@@ -94,6 +94,8 @@ class LayoutEditor {
   Status punch_hole(ByteRange range);
   // Changes no contents. A replacement of the contents sets FailedSave::kNone.
   void set_failed_save(FailedSave failed_save);
+  // Raises the flag of the snapshots in [begin_generation, end_generation), which a restore brings back.
+  void flag_snapshots(FailedSave failed_save, Generation begin_generation, Generation end_generation);
   // Keeps the retained snapshot until it is called again with SessionId{}. Call it before truncate().
   void set_truncating_session(SessionId session_id);
   // Makes the retained snapshot the contents, as a new generation. Refused if any of it is lost.

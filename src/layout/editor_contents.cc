@@ -229,6 +229,7 @@ void LayoutEditor::set_failed_save(FailedSave failed_save) {
 }
 
 void LayoutEditor::record_replacement() {
+  flag_snapshots(layout_.failed_save, layout_.replacement_generation, layout_.data_generation);
   layout_.replacement_generation = layout_.data_generation;
   set_failed_save(FailedSave::kNone);
 }

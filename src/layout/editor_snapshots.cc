@@ -82,6 +82,18 @@ void LayoutEditor::abandon_candidate_snapshot() {
   finish_edit();
 }
 
+void LayoutEditor::flag_snapshots(FailedSave failed_save, Generation begin_generation,
+                                  Generation end_generation) {
+  bool is_changed = false;
+  for (auto* snapshot : {&layout_.retained_snapshot, &layout_.candidate_snapshot}) {
+    if (!*snapshot || (*snapshot)->generation < begin_generation || (*snapshot)->generation >= end_generation)
+      continue;
+    is_changed |= (*snapshot)->failed_save < failed_save;
+    (*snapshot)->failed_save = std::max((*snapshot)->failed_save, failed_save);
+  }
+  if (is_changed) finish_edit();
+}
+
 void LayoutEditor::set_truncating_session(SessionId session_id) {
   if (std::exchange(layout_.truncating_session_id, session_id) != session_id) finish_edit();
 }
@@ -111,6 +123,8 @@ Status LayoutEditor::restore_retained_snapshot(bool are_chunks_checked, bool is_
   }
   layout_.data_generation = generation;
   layout_.size = snapshot.size;
+  layout_.failed_save = std::max(layout_.failed_save, snapshot.failed_save);
+  layout_.retained_snapshot->failed_save = FailedSave::kNone;  // A dismissal now applies to these contents.
   layout_.truncating_session_id = {};
   // The candidate is newer than the retained snapshot, so the sweeps visit all of its copies.
   remove_candidate_snapshot();

@@ -52,6 +52,14 @@ struct Sweep {
   bool operator==(const Sweep&) const = default;
 };
 
+// A save that failed without a report to the application. The file has its last saved bytes. In order of
+// severity.
+enum class FailedSave : uint8_t {
+  kNone = 0,
+  kWrites,
+  kMappedStores,  // Reads fail.
+};
+
 // Earlier contents of a file that has changed since.
 struct RetainedSnapshot {
   Generation generation = 0;
@@ -59,6 +67,7 @@ struct RetainedSnapshot {
   std::vector<MirrorId> mirror_ids;  // The data mirrors that hold it.
   RangeList changed_ranges;          // Covers every chunk that changed since.
   WallTime end_time;                 // Of the first later change. Zero in a record of format version 1.
+  FailedSave failed_save = FailedSave::kNone;  // The flag that a replacement of these contents has ended.
 
   bool operator==(const RetainedSnapshot&) const = default;
 };
@@ -75,14 +84,6 @@ struct ChunkCounts {
   uint64_t needing_separation = 0;
 
   bool operator==(const ChunkCounts&) const = default;
-};
-
-// A save that failed without a report to the application. The file has its last saved bytes. In order of
-// severity.
-enum class FailedSave : uint8_t {
-  kNone = 0,
-  kWrites,
-  kMappedStores,  // Reads fail.
 };
 
 // A truncation to at most this size replaces the file. SQLite resets its -shm file by one to 3 bytes.

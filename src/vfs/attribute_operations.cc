@@ -143,9 +143,9 @@ Task<Result<Attributes>> change_attributes(Request& request, InodeId inode_id,
 
 Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange change) {
   MountContext& context = request.get_context();
-  // A later write-back of earlier stores would replace the time, and clear the set-id bits.
-  const bool has_set_id_bits = (change.mode.value_or(0) & (S_ISUID | S_ISGID)) != 0;
-  if ((change.modification_time || has_set_id_bits) && !change.size)
+  // A later write-back of earlier stores would replace the time and clear the set-id bits, and new readers
+  // would get the overwritten bytes.
+  if ((change.modification_time || change.mode || change.group_id) && !change.size)
     co_await context.page_cache.write_back_pages(inode_id);
   const auto tracking = context.page_cache.track_locked_request(inode_id);
   ForcedSizeTracker::Scope scope(context.page_cache.get_forced_sizes(), inode_id);

@@ -65,8 +65,12 @@ Task<Result<EmptyReply>> FailedSaveService::flag_file(const Identity& identity,
     RIDGE_TRY(check_content_access(context.caller, inode, kWriteAccess));
     const FileLayout& layout = inode.contents.layout;
     if (request.generation && *request.generation < layout.replacement_generation &&
-        !RIDGE_IS_BUG_PLANTED("flag-ignores-replacement"))
+        !RIDGE_IS_BUG_PLANTED("flag-ignores-replacement")) {
+      FileEdit edit(state_, context.transaction, inode);
+      edit.get_editor().flag_snapshots(request.failed_save, 0, layout.replacement_generation);
+      if (edit.has_changed_layout()) edit.finish_and_store();
       return EmptyReply();
+    }
     RIDGE_TRY(check_has_all_chunks(layout));
     if (request.failed_save > layout.failed_save) store_flag(context.transaction, inode, request.failed_save);
     return EmptyReply();
