@@ -10,4 +10,7 @@ count as files with the same placement. A new stripe needs its width, and ignore
 | `count_placeable_bytes` of the free space alone | It assumes that half of the new bytes go to the large server, which has the first copies, so it admits twice too much |
 | Require room for all copies anew | It refuses a large file on equal servers although its mirror fits |
 
-Each extension now reads the file's chunk records once. That was not timed.
+**Failure.** The first version located the copies once, before a file's wait. With servers of 32, 32 and 400 MiB and 48 files of 2 MiB, it left 1 to 5 files unplaceable in four runs
+beside background rebalancing, and none in three runs after `ridge rebalance` (loaded machine). A location now expires like the measured space.
+
+Each extension now reads the file's chunk records. That was not timed.

@@ -61,6 +61,14 @@ Task<Result<BytesByDomain>> locate_current_bytes(const LayoutFetcher& fetcher, I
   co_return byte_counts;
 }
 
+// Rebalancing can move the present copies while a demand waits.
+Task<Status> refresh_location(SpaceAdmission::Demand& demand) {
+  if (!demand.locate_bytes || get_time() < demand.location_expiry_time) co_return {};
+  RIDGE_CO_ASSIGN(demand.present_bytes, co_await demand.locate_bytes());
+  demand.location_expiry_time = get_time() + kMeasurementLifetime;
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<SpaceAdmission::Demand>> estimate_demand(const LayoutFetcher& fetcher, InodeId inode_id,
@@ -95,7 +103,8 @@ Task<Result<SpaceAdmission::Demand>> estimate_demand(const LayoutFetcher& fetche
         added_mirror_count + std::ranges::count_if(layout.mirrors, [&](const Mirror& mirror) {
           return mirror.kind == MirrorKind::kData && is_mirror_current(layout, mirror);
         });
-    RIDGE_CO_ASSIGN(demand.present_bytes, co_await locate_current_bytes(fetcher, inode_id));
+    demand.locate_bytes = std::bind_front(locate_current_bytes, std::cref(fetcher), inode_id);
+    RIDGE_CO_TRY(co_await refresh_location(demand));  // Concurrently, unlike in claim_space().
   }
   co_return demand;
 }
@@ -117,6 +126,7 @@ Task<Result<std::unique_ptr<SpaceAdmission::Claim>>> SpaceAdmission::claim_space
   if (demand.added_bytes == 0) co_return std::unique_ptr<Claim>();
   const Semaphore::Permit lock = co_await mutex_.acquire();
   if (get_time() >= measurement_.expiry_time) RIDGE_CO_TRY(co_await measure_space(false));
+  RIDGE_CO_TRY(co_await refresh_location(demand));
   while (!has_space(demand)) {
     if (measurement_.is_final) {
       co_return make_error(ErrorCode::kNoSpace,
@@ -126,6 +136,7 @@ Task<Result<std::unique_ptr<SpaceAdmission::Claim>>> SpaceAdmission::claim_space
     }
     co_await claim_released_.wait_for(kRetryInterval);
     RIDGE_CO_TRY(co_await measure_space(true));
+    RIDGE_CO_TRY(co_await refresh_location(demand));
   }
   co_return std::make_unique<Claim>(*this, demand.added_bytes + demand.rewritten_bytes);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -25,7 +26,9 @@ class SpaceAdmission {
     bool frees_space = false;
     // Each chunk is spread over this many failure domains, by its new blobs and those in `present_bytes`.
     uint32_t domain_count = 1;
+    std::function<Task<Result<BytesByDomain>>()> locate_bytes;  // Optional. Returns `present_bytes`.
     BytesByDomain present_bytes;
+    TimePoint location_expiry_time = TimePoint::min();
   };
 
   // Counts as used space until it is destroyed, which must precede the SpaceAdmission's destruction.
