@@ -190,10 +190,7 @@ Status apply_attribute_change(const Caller& caller, const AttributeChange& chang
   inode.group_id = change.group_id.value_or(inode.group_id);
   if (change.mode) {
     inode.mode = *change.mode & ALLPERMS;
-    // The bit of a directory gives no privilege, so the kernel's decision is enough.
-    const bool is_prechecked = caller.credentials.has_prechecked_groups && inode.type == FileType::kDirectory;
-    if (!is_prechecked && !has_linux_capability(caller, inode, CAP_FSETID) &&
-        !is_group_member(caller, inode.group_id))
+    if (!has_linux_capability(caller, inode, CAP_FSETID) && !is_group_member(caller, inode.group_id))
       inode.mode &= ~uint32_t{S_ISGID};
   }
   if (change.access_time) inode.access_time = change.access_time->time.value_or(now);

@@ -91,8 +91,6 @@ struct Credentials {
   // The caller has made the POSIX permission checks, as the kernel does for a `default_permissions` mount.
   bool is_prechecked = false;
   LinuxCapabilities linux_capabilities;
-  // The supplementary groups are unknown, and the caller's kernel has checked the request with them.
-  bool has_prechecked_groups = false;
   // The directories through which the user has reached the `directory_id` of a request. Other requests omit
   // it. The request fails with kStalePath, and changes nothing, unless the shard confirms in its
   // transaction that each step is current and that the user may search it. A user key's paths start at the
@@ -103,8 +101,7 @@ struct Credentials {
   bool operator==(const Credentials& other) const {
     return user_id == other.user_id && group_id == other.group_id &&
            supplementary_group_ids == other.supplementary_group_ids && is_prechecked == other.is_prechecked &&
-           linux_capabilities == other.linux_capabilities &&
-           has_prechecked_groups == other.has_prechecked_groups;
+           linux_capabilities == other.linux_capabilities;
   }
   bool is_group_member(uint32_t id) const {
     return group_id == id || std::ranges::count(supplementary_group_ids, id) > 0;
