@@ -16,7 +16,7 @@ namespace {
 using kernel::File;
 using kernel::Thread;
 
-constexpr uint32_t kMaxPageCount = 6;
+constexpr size_t kMaxPageCount = 6;
 
 struct SharedContents {
   template <typename Predicate>
