@@ -32,10 +32,10 @@ constexpr auto kErrorMappings = std::to_array<ErrorMapping>({
     {ErrorCode::kRefused, EPERM},
     {ErrorCode::kNoSpace, ENOSPC},
     {ErrorCode::kQuotaExceeded, EDQUOT},
-    {ErrorCode::kStalePath, ESTALE},
     {ErrorCode::kWouldBlock, EAGAIN},
     {ErrorCode::kInterrupted, EINTR},
     {ErrorCode::kStaleHandle, ESTALE},
+    {ErrorCode::kStalePath, ESTALE},
     {ErrorCode::kUnsupported, EOPNOTSUPP},
 });
 

@@ -52,7 +52,10 @@ def count_requests(mount_point: Path, action: Callable[[str], object]) -> dict[s
 
 @pytest.fixture
 def own_mount(start_cluster: Callable[..., Cluster]) -> Path:
-    return start_cluster(storage_count=1).mount()
+    mount_point = start_cluster(storage_count=1).mount()
+    # In a sticky directory, only a call with O_CREAT would fetch the directory's attributes.
+    mount_point.chmod(0o777)
+    return mount_point
 
 
 @pytest.mark.parametrize("is_create_split", [False, True])
