@@ -1,4 +1,4 @@
-# 415. Fence the mount, not its processes
+# Fence the mount, not its processes
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# 416. Write back only the changed bytes of a mapped page
+# Write back only the changed bytes of a mapped page
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# 485. Offer a lock to one waiter
+# Offer a lock to one waiter
 
 ## Problem
 

@@ -1,0 +1,209 @@
+# Design decisions
+
+Each entry has a problem, the options that were tried, their numbers and the choice, as they were at the time.
+A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
+
+## Runtime and transport
+
+- [001](001-runtime-and-serialization.md) Coroutines, cancellation, compiler and message encoding
+- [005](005-overload.md) Busy servers that looked dead
+- [020](020-real-runtime.md) The real runtime: reactor, disk threads and cancellation
+- [021](021-rpc-liveness-and-backpressure.md) RPC: silence, backpressure and buffers
+- [022](022-tls.md) TLS without certificates
+- [103](103-late-and-duplicated-requests.md) Late and duplicated requests
+- [111](111-relays.md) A metadata node that only its peers reach
+- [112](112-connecting-under-starvation.md) Connecting on a starved host
+- [190](190-format-version.md) A cluster-wide format version
+- [191](191-cheap-tls.md) Cheap TLS
+- [192](192-bulk-work-threads.md) More than one core for an event loop
+- [270](270-request-limits.md) No request may abort a server
+- [362](362-inline-transfers.md) Disk transfers on the event loop (rejected)
+- [363](363-huge-pages.md) Huge pages for code and heap
+
+## Layouts, writes and saves
+
+- [002](002-layers-and-derived-states.md) The shape of a chunk: layers, with parity inside
+- [073](073-striped-first-writes.md) Striped first writes, or whole chunks that resync stripes
+- [075](075-immediate-sync-by-size.md) Delayed or immediate sync, by file size
+- [076](076-tiled-chunks.md) Parity for a shared file without a fold
+- [080](080-client-write-back.md) The client's write-back buffer
+- [221](221-data-cache.md) A data cache in the client
+- [230](230-failed-saves.md) Failed saves, and saves without a sync
+- [240](240-patches-with-redundancy.md) Patches with their own redundancy
+- [241](241-candidate-snapshots.md) A restorable version for a file that is always being written
+- [242](242-allocated-blocks.md) Counting allocated blocks
+- [245](245-rejected-folds-and-abandoned-puts.md) A fold that was always rejected, and the blobs of abandoned puts
+- [330](330-failed-saves-after-a-lost-lock.md) A failed save of a client that has lost its lock
+- [360](360-receipts.md) Receipts: checking what a writer commits
+- [361](361-write-set-and-parity-settings.md) Settings for write sets, and for who computes parity
+- [405](405-failed-save-flag.md) A failed save sets a flag
+- [425](425-commits-are-prefixes.md) Each commit is a prefix of the writes
+- [426](426-shard-confirms-saves.md) The shard confirms saves
+- [427](427-layout-holds.md) Mirror commands wait for an immediate writer
+
+## Resync, repair and placement
+
+- [031](031-root-probes-servers.md) Failure detection: the root group probes
+- [070](070-resync-scheduling.md) Resync scheduling
+- [071](071-resync-pacing.md) Writers first or resync first
+- [072](072-blob-accounting.md) Blob accounting on the shard
+- [074](074-resync-source.md) Where resync reads from
+- [077](077-resync-memory.md) Memory during a burst
+- [078](078-resuming-after-a-burst.md) How fast resync resumes after a burst
+- [102](102-placement-dead-ends.md) Mirrors that block each other's placement
+- [104](104-conversion-under-writes.md) Converting a file that is written continuously
+- [113](113-slow-and-half-connected-targets.md) Slow and half-connected targets
+- [115](115-failover-time.md) The wait that a fault causes at peak
+- [150](150-scaling-and-sticky-placement.md) Scaling out: how a writer chooses its targets
+- [165](165-bulk-split.md) A bulk split and the writers beside it
+- [210](210-safe-answers.md) What "safe" may mean
+- [211](211-work-in-proportion.md) A server's trouble costs only its own blobs
+- [212](212-rebalancing.md) Rebalancing converges, and runs by itself
+- [213](213-write-sets.md) Write sets
+- [231](231-writer-resync.md) The writer as the resync worker
+- [243](243-batched-resync-requests.md) One resync request for many small files
+- [244](244-resync-beside-a-slow-server.md) Changes beside a slow, hung or paused server
+- [250](250-space-reservations.md) Space for delayed redundancy, and waiting for space
+- [301](301-repair-width.md) How evenly a repair reads
+- [350](350-pause-and-reserved-space.md) A pause on a cluster that cannot promise space
+- [351](351-slow-disks-at-peak.md) One slow disk at the peak of a burst
+- [437](437-space-for-new-mirrors.md) Space for new mirrors
+- [455](455-resync-by-user-keys.md) Resync by writers with a user key
+- [456](456-maintenance.md) Maintenance of a rack
+
+## Storage servers
+
+- [050](050-append-path.md) The append path on a shared disk
+- [051](051-recovery.md) Records, index and recovery
+- [052](052-compaction.md) Compaction, reservations and the resync cache
+- [053](053-huge-page-buffers.md) Direct-I/O buffers from huge pages, and the disk probe
+- [054](054-disk-window.md) A window for the targets that share a disk
+- [055](055-bursts-at-full-size.md) Bursts at full size with the disk window
+- [251](251-failing-disks.md) Failing disks, and replacing one
+- [252](252-server-data-path.md) The server's data path
+- [253](253-segments-by-lifetime.md) Churn on a nearly full cluster
+- [254](254-removing-the-disk-window.md) Removing the disk window and aligned flushes
+- [435](435-disk-presence.md) When a disk is gone
+
+## Metadata replication and backups
+
+- [003](003-metadata-architecture.md) What the Raft log carries, and how blobs are tracked
+- [040](040-restart-rule.md) The restart rule for old disks
+- [041](041-log-and-batching.md) One log for a thread, and how entries are batched
+- [042](042-metadata-store.md) A write buffer in front of RocksDB
+- [043](043-metadata-backup.md) Metadata backup and restore
+- [044](044-large-metadata-stores.md) Creates and lookups with 50 million files stored
+- [114](114-change-log.md) Naming the files that a restore takes back
+- [200](200-damaged-metadata.md) Damaged metadata
+- [201](201-sick-metadata-nodes.md) Slow, full and half-connected metadata nodes
+- [220](220-rolling-layouts-forward.md) Unchanged files survive maintenance after a backup
+- [310](310-complete-change-log.md) When `backup diff` may call its list complete
+- [320](320-outages-under-the-restart-rule.md) Outages under the restart rule
+- [321](321-the-cost-of-a-raft-round.md) The cost of a Raft round
+- [400](400-links-after-an-override.md) An overridden shard does not trust its links
+- [430](430-permissions-in-the-change-log.md) Permissions in the change log
+- [432](432-votes-of-restored-replicas.md) Votes of restored replicas
+- [433](433-memory-of-backup-diff.md) Memory of `backup diff`
+- [445](445-witnesses.md) Service after a power cut that leaves one metadata node dead
+
+## Namespace, sessions, leases and locks
+
+- [060](060-sessions-and-stored-results.md) Sessions, stored results and open files
+- [061](061-cross-shard-transactions.md) Transactions across shards
+- [062](062-directory-partitioning.md) Partitioning large directories
+- [161](161-lock-fencing.md) A client that lost its lock could still write
+- [171](171-leases.md) Validating each read, or read and directory leases
+- [271](271-open-references.md) An open must outlast its slow reply
+- [272](272-lease-waits.md) Lease waits without a fault
+- [273](273-content-leases.md) One coherence protocol
+- [311](311-quotas.md) Quotas on directory trees
+- [331](331-name-reservations.md) ESTALE in create races
+- [333](333-exclusive-directory-leases.md) Exclusive directory leases
+- [410](410-range-leases-last-as-long-as-the-session.md) Range leases last as long as their session
+- [415](415-fence-the-mount.md) Fence the mount, not its processes
+- [440](440-directory-times.md) The times of a partitioned directory
+- [450](450-stored-opens-say-whether-they-write.md) Stored opens say whether they write
+- [451](451-page-leases-end-with-a-recall.md) The lease on a file's pages ends with its recall
+- [470](470-validated-paths.md) The last shard validates a path
+- [480](480-compound-open.md) One request opens a file and leases it
+- [485](485-lock-queue.md) Offer a lock to one waiter
+
+## The mount
+
+- [023](023-mount.md) The mount: no kernel caches, and what signals may interrupt
+- [160](160-kernel-copies.md) sendfile, splice and copy_file_range returned old bytes
+- [162](162-mount-checks.md) Checks of the mount by someone who did not write it
+- [163](163-file-watches.md) Keeping the kernel's size and pages of an open file current
+- [170](170-mount-latency.md) Where the time of a small file goes in a mount
+- [172](172-mount-small-files.md) Small files through a mount
+- [222](222-small-calls.md) Programs that make many small calls
+- [260](260-directory-nodes.md) Directories that another client moved, and the flags of FUSE_INIT
+- [261](261-parallel-creates.md) Creates in one directory, without the kernel's directory lock
+- [262](262-fewer-durable-steps.md) Fewer durable steps in series for a file
+- [263](263-mount-on-several-cores.md) One mount on several cores, and FUSE over io_uring
+- [274](274-page-cache.md) sendfile and splice through the page cache
+- [275](275-tree-walks.md) Tree walks and a client's own changes
+- [276](276-linux-6-1.md) The mount on Linux 6.1
+- [332](332-batched-steps.md) Small files through a mount: batched steps
+- [341](341-fuse-round-trips.md) The cost of a FUSE round trip
+- [342](342-prefetching-files.md) Prefetching across files, and reading one's own appends
+- [343](343-linux-6-1-in-full.md) All mount tests on Linux 6.1
+- [370](370-dirty-mappings.md) Truncation and SEEK_DATA with dirty mapped pages
+- [416](416-changed-bytes-of-pages.md) Write back only the changed bytes of a mapped page
+- [420](420-refused-callers.md) A mount refuses what it cannot serve correctly
+- [421](421-limits-of-fuse.md) Which limits no mount can close
+- [422](422-write-flags.md) Writes whose flags are unknown
+- [460](460-vfs-library.md) The mount's logic became a library
+- [471](471-path-walks-in-the-mount.md) The mount follows the kernel's path walk
+
+## Security
+
+- [120](120-blob-capabilities.md) Blob capabilities
+- [121](121-revocation-and-rotation.md) Revoking keys and rotating the cluster secret
+- [122](122-audit-log.md) Audit log
+- [123](123-review-of-handlers.md) Review of the RPC handlers
+- [431](431-recovery-needs-the-secret.md) Recovery needs the cluster secret
+- [436](436-earlier-contents.md) Who may read earlier contents
+
+## Commands, libraries and packages
+
+- [081](081-client-interfaces.md) The C and Python interfaces, and their first figures
+- [090](090-local-clusters.md) Local clusters: addresses and process identity
+- [091](091-commands-on-files.md) One implementation for commands on files
+- [130](130-metrics-and-status-page.md) Metrics and the status page
+- [140](140-package-and-manual.md) The package, the manual and the stored-format archive
+- [141](141-deployment-under-systemd.md) The deployment page under systemd
+- [164](164-interface-gaps.md) The gaps between the interfaces
+- [195](195-python-wheel.md) One wheel for every Python
+- [312](312-load-and-keyless-queries.md) `ridge top`, and commands without a key
+
+## Benchmarks and CPU
+
+- [004](004-baseline.md) The baseline, and the first speed work
+- [006](006-cpu-for-a-small-file.md) CPU for a small file
+- [180](180-acceptance-at-full-size.md) Acceptance runs at full size
+- [193](193-benchmark-with-tls-and-mounts.md) The benchmark as a site runs it
+- [194](194-three-set-ups.md) What capped disks showed that memory did not
+- [202](202-metadata-cpu.md) Metadata CPU for a create, and one durable step
+- [232](232-cpu-after-writer-resync.md) Where the CPU goes after writer resync
+- [302](302-final-runs.md) Analysts on many servers, holes on a disk, and failing seeds
+- [322](322-creates-deletions-and-splits.md) Creates, deletions and splits a second
+- [323](323-fifty-million-files.md) Fifty million files with contents
+- [352](352-twenty-bursts.md) Twenty bursts on a full cluster with faults
+- [364](364-small-file-cpu.md) The CPU time of a burst, and one fast server
+
+## Simulation and independent checks
+
+- [030](030-simulator.md) The simulator
+- [032](032-whole-cluster-simulation.md) The whole-cluster run and what it found
+- [100](100-randomized-cluster-simulation.md) A simulation in which each seed draws its own mix
+- [101](101-simulation-findings.md) What the randomized simulation found
+- [105](105-simulation-coverage.md) Gaps in the simulation
+- [110](110-black-box-test.md) The black-box fault test
+- [119](119-independent-check.md) An independent check of the promises
+- [142](142-tests-on-two-cores.md) The tests on two cores, and tests that pass by their seed
+- [290](290-independent-check.md) Independent, model-run check
+- [340](340-regression-tests-on-the-release.md) Each known fault's test, run on 22a004f
+- [371](371-audit-and-sanitizers.md) Audit: sanitizers, alerts and fork()
+- [380](380-independent-check.md) Independent, model-run check with power loss
+- [461](461-kernel-model.md) Mounts in the simulation
