@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import wait_until
+from known_issues import check_outcome, mark_known_issue
 from mount_support import Directories, expect_error, open_descriptor, requires_root
 from test_mount_permission_changes import USER_ID, switch_user
 
@@ -176,3 +177,17 @@ def test_stat_below_a_partitioned_directory_asks_no_partition_for_times(start_cl
     mount_point = directories[0].parent
     assert count_requests(mount_point, directories[0].stat)[GET_PARTITION_TIMES_METHOD] > 0
     assert count_requests(mount_point, (directories[0] / "fifo-0").stat)[GET_PARTITION_TIMES_METHOD] == 0
+
+
+@mark_known_issue("the kernel fails the call before any request validates the cached directories")
+def test_removed_directory_gives_enoent_on_a_read_only_mount(start_cluster):
+    cluster = start_cluster(storage_count=1)
+    cluster.run("mkdir", "-p", "ridge:/first/second")
+    cluster.write_file("/first/second/file", b"")
+    path = cluster.mount("-o", "ro") / "first/second/file"
+    for _ in range(3):
+        path.stat()
+    cluster.run("rm", "-r", "ridge:/first")
+    with pytest.raises(OSError) as error:
+        path.unlink()
+    check_outcome(error.value.errno, errno.ENOENT)
