@@ -30,7 +30,7 @@ def extract_cluster(archive_name: str, directory: Path, member: str = ".") -> It
     shutil.rmtree(directory)
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
     with extract_cluster(request.param, tmp_path / "cluster") as opened_cluster:
         opened_cluster.run_local("up")
@@ -75,7 +75,7 @@ def test_files_and_layouts_are_unchanged_and_resync(cluster: Cluster) -> None:
         cluster.run_local("start", server)
 
 
-@pytest.mark.parametrize("cluster", ["0.3.0", "0.4.0"], indirect=True)
+@pytest.mark.parametrize("cluster", ["0.3.0", "0.4.0", "0.5.0"], indirect=True)
 def test_quota_is_unchanged(cluster: Cluster) -> None:
     [quota] = cluster.run_json("quota", "list")
     assert quota["file_count"] == 50
@@ -112,7 +112,9 @@ def test_retained_snapshot_is_restored(cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize("has_later_backup", [True, False])
-def test_backup_is_restored_after_resync(cluster: Cluster, has_later_backup: bool) -> None:
+def test_backup_is_restored_after_resync(
+    request: pytest.FixtureRequest, cluster: Cluster, has_later_backup: bool
+) -> None:
     cluster.run("resync", "resume")
     cluster.wait_for_resync()
     # The grace period of deletions (4 s) exceeds the idle time after which a shard seals its log (0.5 s).
@@ -127,7 +129,8 @@ def test_backup_is_restored_after_resync(cluster: Cluster, has_later_backup: boo
     cluster.run("repair", "wait", "--timeout", "2m")
     assert describe_tree(cluster.mount()) == json.loads((cluster.directory / "manifest.json").read_text())
     result = cluster.run("backup", "diff", cluster.directory / "backup", "--disks-are-current")
-    assert result.stdout == b"permissions ridge:/\n"  # These releases did not log the root directory.
+    is_root_logged = request.node.callspec.params["cluster"] == "0.5.0"
+    assert result.stdout == (b"" if is_root_logged else b"permissions ridge:/\n")
     cluster.run("fsck")
 
 
