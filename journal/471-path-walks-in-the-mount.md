@@ -27,6 +27,8 @@ our mount point, and the caller has our root. A mount with other mounts below it
 - After a symbolic link it walks a path that is not in the call. That call uses no memory until the thread makes a different one.
 - It discards a getattr reply if it has applied another since the request. An outdated reply from memory could so displace another thread's current one.
   If a getattr finds other permissions than memory has just given, a call that the mount can follow gets ESTALE.
+- It moves a directory to the name that a lookup returns, before any validation. The first build answered an outdated name from memory, and a failed
+  `stat` of it then made `getcwd` return that name. A tester found it. Memory now answers only a name that the kernel already has.
 
 ## Remaining
 

@@ -16,6 +16,11 @@ InodeId DirectoryNodes::get_inode_id(NodeId node_id) const {
   return is_directory_node(node_id) ? nodes_.at(node_id).inode_id : InodeId{node_id};
 }
 
+bool DirectoryNodes::has_link(const NodeLink& link, InodeId inode_id) const {
+  const auto entry = ids_by_inode_and_parent_.find({inode_id, link.parent_id});
+  return entry != ids_by_inode_and_parent_.end() && nodes_.at(entry->second).link == link;
+}
+
 NodeId DirectoryNodes::add_reference(const NodeLink& link, InodeId inode_id) {
   auto entry = ids_by_inode_and_parent_.find({inode_id, link.parent_id});
   if (RIDGE_IS_BUG_PLANTED("moved-directory-keeps-node"))

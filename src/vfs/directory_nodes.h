@@ -43,6 +43,8 @@ class DirectoryNodes {
   InodeId get_inode_id(NodeId node_id) const;
   size_t get_node_count() const { return nodes_.size(); }
 
+  // True if the kernel has the directory as `link`, so that a reply with it moves no node.
+  bool has_link(const NodeLink& link, InodeId inode_id) const;
   // Returns the node for a reply that names the directory as `link`. Each call adds one reference.
   NodeId add_reference(const NodeLink& link, InodeId inode_id);
   void remove_references(NodeId node_id, uint64_t count);

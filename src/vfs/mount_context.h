@@ -104,7 +104,7 @@ struct MountContext {
   PageCache page_cache{client, kernel_cache, inspector, refresher, page_watchdog};
   PrivateMountState private_mount;
   DirectoryNodes directory_nodes;
-  WalkTracker walks{client, inspector};
+  WalkTracker walks{client, inspector, directory_nodes};
   DirectoryPlacer directory_placer{inspector};
   // The node that the reply to each thread's last request asked the kernel to move.
   BoundedCache<pid_t, NodeId> moving_node_ids;

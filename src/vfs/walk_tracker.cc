@@ -164,7 +164,10 @@ WalkTracker::LookupPlan WalkTracker::begin_lookup(Thread thread, const Link& lin
     walk->stage = Stage::kLookingUp;
     const std::optional<InodeId> inode_id =
         client_.get_namespace().get_directories().find_directory(link.directory_id, link.name);
-    if (auto directory = inode_id ? use_attributes(*walk, walk->name_index + 1, *inode_id) : std::nullopt) {
+    // The kernel would move a directory back to an outdated name, and a failed validation does not undo that.
+    const bool is_in_kernel = inode_id && nodes_.has_link({thread.node_id, link.name}, *inode_id);
+    if (auto directory =
+            is_in_kernel ? use_attributes(*walk, walk->name_index + 1, *inode_id) : std::nullopt) {
       walk->needs_validation = true;
       return {.directory = std::move(directory)};
     }

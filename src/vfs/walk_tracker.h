@@ -36,7 +36,8 @@ class WalkTracker {
   // Returns nullopt if the thread no longer waits for the reply.
   using CredentialsReader = std::function<std::optional<Credentials>()>;
 
-  WalkTracker(Client& client, CallerInspector& inspector) : client_(client), inspector_(inspector) {}
+  WalkTracker(Client& client, CallerInspector& inspector, const DirectoryNodes& nodes)
+      : client_(client), inspector_(inspector), nodes_(nodes) {}
 
   // Call it for each getattr. Returns the reply if the request is a permission check that memory can answer.
   Task<std::optional<Attributes>> handle_getattr(Thread thread, InodeId inode_id,
@@ -103,6 +104,7 @@ class WalkTracker {
 
   Client& client_;
   CallerInspector& inspector_;
+  const DirectoryNodes& nodes_;
   BoundedCache<InodeId, CachedDirectory> directories_;
   // A running thread's walk is never evicted, because it may await its validation.
   absl::node_hash_map<pid_t, Walk> walks_;

@@ -179,6 +179,17 @@ def test_stat_below_a_partitioned_directory_asks_no_partition_for_times(start_cl
     assert count_requests(mount_point, (directories[0] / "fifo-0").stat)[GET_PARTITION_TIMES_METHOD] == 0
 
 
+@pytest.mark.parametrize("new_name", ["finished", "archive/finished"])
+def test_stat_of_a_former_path_keeps_the_working_directory(directories, monkeypatch, new_name):
+    (directories[0] / "archive").mkdir()
+    (directories[0] / "running/output").mkdir(parents=True)
+    (directories[0] / "running/output/result").touch()
+    (directories[1] / "running").rename(directories[1] / new_name)
+    monkeypatch.chdir(directories[0] / new_name / "output")
+    assert subprocess.run(["test", "-e", directories[0] / "running/output/result"], cwd="/").returncode == 1
+    assert Path.cwd() == directories[0] / new_name / "output"
+
+
 @mark_known_issue("the kernel fails the call before any request validates the cached directories")
 def test_removed_directory_gives_enoent_on_a_read_only_mount(start_cluster):
     cluster = start_cluster(storage_count=1)
