@@ -29,16 +29,18 @@ our mount point, and the caller has our root. A mount with other mounts below it
   If a getattr finds other permissions than memory has just given, a call that the mount can follow gets ESTALE.
 - It moves a directory to the name that a lookup returns, before any validation. The first build answered an outdated name from memory, and a failed
   `stat` of it then made `getcwd` return that name. A tester found it. Memory now answers only a name that the kernel already has.
+- After ESTALE in a rename's second path, it repeats only that walk, and keeps the first parent. The first build followed both paths, and a tester made it
+  move a file of the replaced directory. A rename now uses no memory, so the figure below no longer holds for it. Only its second path could use memory safely.
 
 ## Remaining
 
 - The last point does not cover other calls, such as `fchdir`, or a thread that had ESTALE in the last 2 s. They can check a start directory's earlier mode, if
   another thread makes the mount's first call after the `chmod` at the same moment. No test shows it.
-- An error that does not depend on the cached directories can replace their ENOENT: EROFS, EXDEV, or an error of a rename's second path.
+- An error that does not depend on the cached directories can replace their ENOENT: EROFS.
 - A thread that overwrites its own path argument during the call can get an answer from memory for directories that it could once search.
-- `unlink` and `rename` still look their names up before the change. One round trip needs a last lookup that is answered without a request.
+- `unlink` still looks its name up before the change. One round trip needs a last lookup that is answered without a request.
 - Containers take the slow path. They need a `MountTable` for each mount namespace. A leading `./` is not followed either.
-- The inspection passes through two threads, because a read of the caller's memory can fault on this mount. `unlink` needs two inspections and `rename` four.
+- The inspection passes through two threads, because a read of the caller's memory can fault on this mount. `unlink` needs two inspections.
 
 ## Measured
 

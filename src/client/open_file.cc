@@ -51,7 +51,8 @@ OpenFile::Handle::~Handle() {
   writer->remove_caller(caller);
   if (is_closed) return;
   end_truncation();
-  if ((access & kWriteAccess) != 0) writer->seal_buffers();
+  // The write-back timer saves the buffers after the last part of an incomplete append.
+  if ((access & kWriteAccess) != 0 && !writer->is_append_incomplete()) writer->seal_buffers();
 }
 
 Task<Status> OpenFile::Handle::truncate_on_open() {

@@ -19,13 +19,12 @@ namespace {
 
 constexpr int kNoArgument = -1;
 
-// The indexes of a call's arguments. A rename has a second descriptor and path after the first.
+// The indexes of a call's arguments.
 struct CallSignature {
   int64_t number = 0;
   bool has_descriptor = false;  // Before the path. Otherwise the path is the first argument.
   PathCallKind kind = PathCallKind::kLookup;
   int open_flags_index = kNoArgument;
-  size_t path_count = 1;
   // The call is not repeated after ESTALE from the lookup of its last component, but is after that of the
   // parent.
   bool ends_at_parent = false;
@@ -46,8 +45,6 @@ constexpr auto kSignatures = std::to_array<CallSignature>({
     {SYS_getxattr},
     {SYS_lgetxattr},
     {SYS_unlinkat, true, PathCallKind::kRemove},
-    {SYS_renameat, true, PathCallKind::kRemove, kNoArgument, 2},
-    {SYS_renameat2, true, PathCallKind::kRemove, kNoArgument, 2},
     {.number = SYS_mkdirat, .has_descriptor = true, .ends_at_parent = true},
 #ifdef SYS_open
     {.number = SYS_open, .open_flags_index = 1},
@@ -61,7 +58,6 @@ constexpr auto kSignatures = std::to_array<CallSignature>({
     {SYS_lchown},
     {SYS_unlink, false, PathCallKind::kRemove},
     {SYS_rmdir, false, PathCallKind::kRemove},
-    {SYS_rename, false, PathCallKind::kRemove, kNoArgument, 2},
     {.number = SYS_mkdir, .ends_at_parent = true},
 #endif
 });
@@ -137,14 +133,12 @@ std::optional<PathCall> read_path_call(pid_t thread_id, const SystemCall& call,
   if (signature.open_flags_index != kNoArgument &&
       (call.arguments[signature.open_flags_index] & O_CREAT) != 0)
     path_call.kind = PathCallKind::kCreate;
-  for (size_t index = 0; path_call.paths.size() < signature.path_count;) {
-    const int descriptor = signature.has_descriptor ? static_cast<int>(call.arguments[index++]) : AT_FDCWD;
-    std::optional<PathCall::Path> path =
-        locate_path(thread_id, descriptor, read_path(thread_id, call.arguments[index++]), mount_points);
-    if (path && signature.ends_at_parent) path->names.pop_back();
-    if (!path || path->names.empty()) return std::nullopt;
-    path_call.paths.push_back(std::move(*path));
-  }
+  const int descriptor = signature.has_descriptor ? static_cast<int>(call.arguments[0]) : AT_FDCWD;
+  const std::string text = read_path(thread_id, call.arguments[signature.has_descriptor ? 1 : 0]);
+  std::optional<PathCall::Path> path = locate_path(thread_id, descriptor, text, mount_points);
+  if (path && signature.ends_at_parent) path->names.pop_back();
+  if (!path || path->names.empty()) return std::nullopt;
+  path_call.path = std::move(*path);
   return path_call;
 }
 

@@ -30,11 +30,12 @@ struct CreateCall {
 enum class PathCallKind : uint8_t {
   kLookup,  // It changes no name.
   kCreate,  // An open with O_CREAT.
-  kRemove,  // unlink(2), rmdir(2) or rename(2).
+  kRemove,  // unlink(2) or rmdir(2).
 };
 
-// A call that looks up the last component of each path unless an earlier one fails, and that the kernel
-// repeats once after ESTALE from any of these lookups.
+// A call that looks up the last component of its path unless an earlier one fails, and that the kernel
+// repeats once after ESTALE from any of these lookups. rename(2) is none: after ESTALE in its second path,
+// the kernel keeps the directory that the first has reached.
 struct PathCall {
   // It stays inside the mount unless it has a symbolic link.
   struct Path {
@@ -45,7 +46,7 @@ struct PathCall {
   };
 
   PathCallKind kind = PathCallKind::kLookup;
-  std::vector<Path> paths;  // A rename has two.
+  Path path;
 
   bool operator==(const PathCall&) const = default;
 };

@@ -52,12 +52,11 @@ bool WalkTracker::is_excluded(Walk& walk, const PathCall& call) {
 }
 
 bool WalkTracker::is_at_last_name(const Walk& walk) {
-  return walk.name_index + 1 == walk.call.paths[walk.path_index].names.size();
+  return walk.name_index + 1 == walk.call.path.names.size();
 }
 
 bool WalkTracker::admits_caller(const Walk& walk, size_t name_index, const Attributes& directory) {
-  if (walk.call.kind != PathCallKind::kLookup &&
-      name_index + 1 == walk.call.paths[walk.path_index].names.size())
+  if (walk.call.kind != PathCallKind::kLookup && name_index + 1 == walk.call.path.names.size())
     return may_change_names(walk.credentials, directory);
   return has_mode_bits(walk.credentials, directory, kExecuteAccess);
 }
@@ -74,16 +73,14 @@ void WalkTracker::add_step(Walk& walk, NodeId node_id, const Attributes& directo
   walk.directory = directory;
   walk.step_time = get_time();
   walk.steps.push_back({directory.inode_id, std::move(name), get_permissions(directory)});
-  if (is_at_last_name(walk)) walk.parent_ids.push_back(directory.inode_id);
+  if (is_at_last_name(walk)) walk.parent_id = directory.inode_id;
 }
 
-std::optional<Attributes> WalkTracker::begin_path(Walk& walk, size_t path_index, NodeId node_id,
-                                                  InodeId inode_id) {
+std::optional<Attributes> WalkTracker::begin_path(Walk& walk, NodeId node_id, InodeId inode_id) {
   walk.stage = Stage::kUnknown;
-  walk.path_index = path_index;
   walk.name_index = 0;
-  const PathCall::Path& path = walk.call.paths[path_index];
-  if (path.start_id != inode_id || walk.steps.size() + path.names.size() > kMaxPathStepCount ||
+  const PathCall::Path& path = walk.call.path;
+  if (path.start_id != inode_id || path.names.size() > kMaxPathStepCount ||
       (inode_id != kRootInode && client_.get_role() == Role::kUser))
     return std::nullopt;
   std::optional<Attributes> directory = use_attributes(walk, 0, inode_id);
@@ -114,8 +111,7 @@ Task<std::optional<Attributes>> WalkTracker::handle_getattr(Thread thread, Inode
     // It does so also after the failed revalidation of a cached name, and then stays in the same directory.
     if (stage == Stage::kFinished && may_precede_create && walk->needs_validation && walk->name_index > 0)
       co_return std::nullopt;
-    // Only the second path of a rename can still continue a walk. Its own errors need no validation.
-    if (stage != Stage::kSearched || walk->call.paths.size() == 1) walk->needs_validation = false;
+    walk->needs_validation = false;
     walk->stage = Stage::kUnknown;
     if (std::exchange(walk->untracked_node_id, 0) == thread.node_id) co_return std::nullopt;
   }
@@ -127,20 +123,17 @@ Task<std::optional<Attributes>> WalkTracker::handle_getattr(Thread thread, Inode
 
   if (is_excluded(walk, *call)) co_return std::nullopt;
   walk.credentials = std::move(*credentials);
-  if (stage == Stage::kSearched && *call == walk.call && walk.path_index + 1 < call->paths.size() &&
-      is_at_last_name(walk))
-    co_return begin_path(walk, walk.path_index + 1, thread.node_id, inode_id);
   // The check of the write permission before a change, which the shard repeats.
   if (stage == Stage::kFinished && *call == walk.call && call->kind != PathCallKind::kLookup &&
-      std::ranges::count(walk.parent_ids, inode_id) > 0) {
+      walk.parent_id == inode_id) {
     walk.stage = Stage::kFinished;
-    co_return use_attributes(walk, walk.call.paths[walk.path_index].names.size() - 1, inode_id);
+    co_return use_attributes(walk, walk.call.path.names.size() - 1, inode_id);
   }
   walk.call = std::move(*call);
   walk.steps.clear();
-  walk.parent_ids.clear();
+  walk.parent_id = {};
   walk.needs_validation = false;
-  co_return begin_path(walk, 0, thread.node_id, inode_id);
+  co_return begin_path(walk, thread.node_id, inode_id);
 }
 
 WalkTracker::LookupPlan WalkTracker::begin_lookup(Thread thread, const Link& link) {
@@ -154,13 +147,11 @@ WalkTracker::LookupPlan WalkTracker::begin_lookup(Thread thread, const Link& lin
     walk->node_id = thread.node_id;
     walk->stage = Stage::kSearched;
   }
-  const auto is_last_name = [&](const PathCall::Path& path) { return path.names.back() == link.name; };
   const bool is_searched = walk->stage == Stage::kSearched;
   if (is_searched && is_at_last_name(*walk)) {
     walk->stage = Stage::kFinished;
   } else if (is_searched && walk->node_id == thread.node_id &&
-             walk->call.paths[walk->path_index].names[walk->name_index] == link.name &&
-             (walk->call.paths.size() == 1 || std::ranges::none_of(walk->call.paths, is_last_name))) {
+             walk->call.path.names[walk->name_index] == link.name) {
     walk->stage = Stage::kLookingUp;
     const std::optional<InodeId> inode_id =
         client_.get_namespace().get_directories().find_directory(link.directory_id, link.name);
@@ -197,7 +188,7 @@ void WalkTracker::enter_directory(pid_t thread_id, NodeId node_id, const Attribu
   if (walk == nullptr) return;
   walk->untracked_node_id = walk->stage == Stage::kUnknown ? node_id : 0;
   if (walk->stage != Stage::kLookingUp) return;
-  const std::string& name = walk->call.paths[walk->path_index].names[walk->name_index++];
+  const std::string& name = walk->call.path.names[walk->name_index++];
   add_step(*walk, node_id, attributes, name);
   walk->stage = admits_caller(*walk, walk->name_index, attributes) ? Stage::kEntered : Stage::kUnknown;
 }

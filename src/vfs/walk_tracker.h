@@ -70,7 +70,6 @@ class WalkTracker {
     PathCall call;
     Credentials credentials;
     Stage stage = Stage::kUnknown;
-    size_t path_index = 0;
     size_t name_index = 0;
     NodeId parent_node_id = 0;
     NodeId node_id = 0;
@@ -78,8 +77,8 @@ class WalkTracker {
     Attributes directory;
     TimePoint step_time;
     std::vector<PathStep> steps;
-    bool needs_validation = false;    // One of `steps` is from memory.
-    std::vector<InodeId> parent_ids;  // Of the last components that the walk has reached.
+    bool needs_validation = false;  // One of `steps` is from memory.
+    InodeId parent_id{};            // Of the last component, once the walk has reached it.
 
     // The next inspection finds the call that must use no memory.
     Exclusion next_exclusion = Exclusion::kNone;
@@ -99,7 +98,7 @@ class WalkTracker {
   // True if the kernel's checks of the directory, from which the lookup at `name_index` starts, will pass.
   static bool admits_caller(const Walk& walk, size_t name_index, const Attributes& directory);
   static void add_step(Walk& walk, NodeId node_id, const Attributes& directory, std::string name);
-  std::optional<Attributes> begin_path(Walk& walk, size_t path_index, NodeId node_id, InodeId inode_id);
+  std::optional<Attributes> begin_path(Walk& walk, NodeId node_id, InodeId inode_id);
   std::optional<Attributes> use_attributes(const Walk& walk, size_t name_index, InodeId inode_id);
 
   Client& client_;

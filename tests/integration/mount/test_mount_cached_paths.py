@@ -154,7 +154,7 @@ def test_path_into_another_mount_follows_a_rename(start_cluster) -> None:
         subprocess.run(["umount", leaf], capture_output=True)
 
 
-@pytest.mark.parametrize("name", ["stat", "open", "create", "unlink", "rename", "mkdir"])
+@pytest.mark.parametrize("name", ["stat", "open", "create", "unlink", "mkdir"])
 def test_request_count_does_not_depend_on_the_depth(start_cluster, name: str) -> None:
     mount_point = start_cluster(storage_count=2).mount()
     read_counts = []
@@ -177,6 +177,19 @@ def test_stat_below_a_partitioned_directory_asks_no_partition_for_times(start_cl
     mount_point = directories[0].parent
     assert count_requests(mount_point, directories[0].stat)[GET_PARTITION_TIMES_METHOD] > 0
     assert count_requests(mount_point, (directories[0] / "fifo-0").stat)[GET_PARTITION_TIMES_METHOD] == 0
+
+
+def test_rename_takes_its_source_from_the_present_directory(directories):
+    (directories[1] / "current").mkdir()
+    (directories[1] / "current/result").write_text("run 1")
+    (directories[0] / "current/result").read_text()
+    (directories[1] / "current").rename(directories[1] / "run1")
+    for name in ("current", "run2"):
+        (directories[1] / name).mkdir()
+    (directories[1] / "current/result").write_text("run 2")
+    (directories[0] / "current/result").rename(directories[0] / "run2/result")
+    contents = {path.parent.name: path.read_text() for path in directories[1].glob("*/result")}
+    assert contents == {"run1": "run 1", "run2": "run 2"}
 
 
 @pytest.mark.parametrize("new_name", ["finished", "archive/finished"])

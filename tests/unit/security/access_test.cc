@@ -303,6 +303,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                CountExposedFilesRequest::kMethod,
                                                WaitForInvalidationRequest::kMethod,
                                                LeaseRangeRequest::kMethod,
+                                               ReleaseRangesRequest::kMethod,
                                                GetQuotaRequest::kMethod,
                                                GetSpaceLimitsRequest::kMethod,
                                                ReportLoadRequest::kMethod,
