@@ -85,10 +85,18 @@ Task<Status> Partitioner::check_shards_available(InodeId directory_id) {
 
 Task<Status> Partitioner::partition_directory(InodeId directory_id, bool are_entries_repaired) {
   IntentLocks& locks = shard_.get_intent_locks();
-  while (true) {
+  // The holder of an entry's lock may need to read the directory, so its lock is taken only after those end.
+  const std::shared_ptr<void> entry_lock_block = locks.register_waiting_listing(directory_id);
+  for (const TimePoint deadline = get_time() + kStepTimeout;;) {
     RIDGE_CO_TRY(co_await locks.wait_for_inode(directory_id, get_time() + kStepTimeout));
-    if (!shard_.get_leases().recall_exclusive_lease(directory_id, /*is_for_one_name=*/false)) break;
-    co_await locks.wait_for_release(TimePoint::max());
+    if (const Status status = check_entries_unlocked(shard_, directory_id); !status) {
+      locks.take_wait_request();
+      if (!co_await locks.wait_for_release(deadline)) co_return status;
+    } else if (shard_.get_leases().recall_exclusive_lease(directory_id, /*is_for_one_name=*/false)) {
+      co_await locks.wait_for_release(TimePoint::max());
+    } else {
+      break;
+    }
   }
   // The lock is not stored: without a decision, the end of the term aborts the transaction.
   locks.set_inode_lock(directory_id, true);
@@ -100,11 +108,6 @@ Task<Status> Partitioner::partition_directory(InodeId directory_id, bool are_ent
 Task<Status> Partitioner::partition_locked_directory(InodeId directory_id, bool are_entries_repaired) {
   RIDGE_RECORD_BRANCH("directory partitioned");
   Leadership& leadership = shard_.get_leadership();
-  const TimePoint deadline = get_time() + kStepTimeout;
-  for (Status status; !(status = check_entries_unlocked(shard_, directory_id));) {
-    shard_.get_intent_locks().take_wait_request();
-    if (!co_await shard_.get_intent_locks().wait_for_release(deadline)) co_return status;
-  }
   // The shards that get the names would not recall these leases.
   shard_.get_leases().recall_all_leases(directory_id);
   co_await shard_.get_leases().wait_for_recalls();

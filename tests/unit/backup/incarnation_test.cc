@@ -795,7 +795,7 @@ SIMULATION_TEST_F(Incarnations, DiskOfAnEarlierRestoreLoses) {
   co_await expect_names_on_all_nodes("/created", "/discarded");
 }
 
-SIMULATION_TEST_F(Incarnations, DISABLED_DiskOfAnEarlierRestoreLosesIfTheClocksAreBehind) {
+SIMULATION_TEST_F(Incarnations, DiskOfAnEarlierRestoreLosesIfTheClocksAreBehind) {
   co_await start_cluster();
   co_await back_up("/backups/1");
   jump_wall_clocks(1000h);

@@ -62,7 +62,7 @@ SIMULATION_TEST_F(EarlierContents, OnlyTheOwnerGetsTheBlobsAndChecksumsOfAStaleM
 }
 
 SIMULATION_TEST_F(EarlierContents, DISABLED_NewReaderCannotReadTheTruncatedBytesOfABlob) {
-  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_OK(co_await start_with_paused_resync());
   CO_ASSERT_OK(co_await owner->set_attributes({}, private_id, {.size = 4}));
   CO_ASSERT_OK(co_await set_mode(0644));
   CO_ASSERT_ASSIGN(const GetLayoutReply layout, co_await get_private_layout(*other_user));
