@@ -47,3 +47,10 @@ The time is from that start to a read and then a write.
 | --- | --- |
 | 40 | 31.2, 31.5, 31.0 s |
 | 256 | 31.3, 31.4, 31.2 s |
+
+## Found by a tester
+
+The sequence first rose only once all logs of a thread were current. With six nodes and one down, the groups without that node served meanwhile, so two
+disk copies that were 15 s old passed for current, and a synced write was lost. Now the witnesses judge the disk as soon as one log is current, and the sequence
+rises from then on. The other logs are still confirmed only after 30 s. The cost: after a further power cut in those 30 s, they wait for all voters.
+The formal model has one group, so it could not show this. Draining targets are now the last choice as witnesses, because omitting them left only eight of nine.

@@ -115,7 +115,10 @@ void adapt_root_keys(Transaction& transaction, const std::optional<ClusterFormat
     if (shard.info.id != kRootShard) header->replaying_shard_ids.push_back(shard.info.id);
   });
   transaction.put(kRootHeaderKey, encode(*header));
-  update_root_records<ServerRecord>(transaction, header->epoch, keep_record);
+  update_root_records<ServerRecord>(transaction, header->epoch, [&](ServerRecord& server) {
+    // The maintenance may have ended after the backup.
+    if (incarnation.marker) server.maintenance_time_left = {};
+  });
   update_root_records<TargetRecord>(transaction, header->epoch, [&](TargetRecord& target) {
     // It rises at most once in each epoch, so no earlier incarnation has had this value.
     target.info.reconcile_sequence = header->epoch;

@@ -29,9 +29,13 @@ std::vector<WitnessAddress> select_witnesses(const ClusterMap& map) {
   absl::btree_set<ServerId> server_ids;
   absl::btree_map<DomainId, size_t> server_counts;
   absl::btree_multimap<size_t, const TargetInfo*> targets_by_index_in_domain;
-  for (const TargetInfo& target : map.targets) {
-    if (is_target_usable(target) && server_ids.insert(target.server_id).second)
-      targets_by_index_in_domain.emplace(server_counts[target.domain_id]++, &target);
+  for (const bool is_draining : {false, true}) {
+    const size_t first_index = is_draining ? map.targets.size() : 0;
+    for (const TargetInfo& target : map.targets) {
+      if (target.state != TargetState::kFailed && target.is_draining == is_draining &&
+          server_ids.insert(target.server_id).second)
+        targets_by_index_in_domain.emplace(first_index + server_counts[target.domain_id]++, &target);
+    }
   }
   std::vector<WitnessAddress> witnesses;
   for (const auto& [index, target] : targets_by_index_in_domain) {
@@ -52,9 +56,10 @@ DiskSequence::DiskSequence(const MetaNodeOptions& options, MetaNodeId node_id, u
 Task<> DiskSequence::maintain_sequence() {
   if (const Status status = co_await load_record(); !status && status.error().code != ErrorCode::kNotFound)
     spdlog::warn("metadata thread {} knows no witnesses: {}", thread_index_, status.error().message);
-  // An old disk that raised its sequence would pass for current after the next restart.
-  co_await wait_until_disk_is_current();
-  co_await run_updates();
+  TaskGroup updates;
+  co_await recover_logs(updates);
+  if (!has_started_updates_) updates.spawn(run_updates());
+  co_await updates.join();
 }
 
 Task<Status> DiskSequence::load_record() {
@@ -63,21 +68,34 @@ Task<Status> DiskSequence::load_record() {
   co_return {};
 }
 
-Task<> DiskSequence::wait_until_disk_is_current() {
-  TimePoint query_time = get_time() + kSilentVoterTimeout;
-  for (TimePoint warning_time = query_time; !std::ranges::all_of(host_.list_logs(), &LogStatus::is_current);
-       co_await sleep_for(kPollInterval)) {
-    if (record_.witnesses.empty() || get_time() < query_time) continue;
-    const Status status = co_await confirm_logs();
-    if (status) co_return;
+// The witnesses judge the disk before its sequence rises, because that hides its age. It must rise as soon as
+// one log is current, because that group acknowledges changes which an earlier copy of the disk lacks.
+Task<> DiskSequence::recover_logs(TaskGroup& updates) {
+  const std::vector<SavedLog> saved_logs = record_.current_logs;
+  const TimePoint confirmation_time = get_time() + kSilentVoterTimeout;
+  TimePoint query_time = get_time();
+  for (TimePoint warning_time = confirmation_time;
+       !std::ranges::all_of(host_.list_logs(), &LogStatus::is_current); co_await sleep_for(kPollInterval)) {
+    const bool needs_updates =
+        !has_started_updates_ && std::ranges::any_of(host_.list_logs(), &LogStatus::is_current);
+    const bool may_confirm = get_time() >= confirmation_time;
+    if (record_.witnesses.empty() || get_time() < query_time || !(needs_updates || may_confirm)) continue;
+    const Status status = co_await confirm_logs(may_confirm ? saved_logs : std::vector<SavedLog>());
+    if (status && may_confirm) co_return;
+    // The records of an old disk then list only the logs that have recovered.
+    if (needs_updates && status.has_error_code(ErrorCode::kConflict)) co_return;
+    if (needs_updates && status) {
+      has_started_updates_ = true;
+      updates.spawn(run_updates());
+    }
     query_time = get_time() + kUpdateInterval;
-    if (get_time() < warning_time) continue;
+    if (status || get_time() < warning_time) continue;
     spdlog::warn("metadata thread {} needs all voters: {}", thread_index_, status.error().message);
     warning_time = get_time() + kWarningInterval;
   }
 }
 
-Task<Status> DiskSequence::confirm_logs() {
+Task<Status> DiskSequence::confirm_logs(std::vector<SavedLog> saved_logs) {
   std::vector<Task<Result<Reply>>> calls;
   calls.reserve(record_.witnesses.size());
   for (const WitnessAddress& witness : record_.witnesses)
@@ -102,11 +120,12 @@ Task<Status> DiskSequence::confirm_logs() {
     co_return make_error(ErrorCode::kUnreachable, "{} of its {} witnesses do not answer: {}",
                          silent_addresses.size(), replies.size(), fmt::join(silent_addresses, ", "));
   }
+  if (saved_logs.empty()) co_return {};
   RIDGE_RECORD_BRANCH("witnesses confirmed a disk");
   spdlog::info("metadata thread {}: {} of {} witnesses confirm that its disk is not old", thread_index_,
                replies.size() - silent_addresses.size(), replies.size());
   if (RIDGE_IS_BUG_PLANTED("witnesses-ignore-override")) incarnations.clear();
-  for (const auto& [shard_id, committed_index] : record_.current_logs)
+  for (const auto& [shard_id, committed_index] : saved_logs)
     host_.confirm_log(shard_id, committed_index, incarnations[shard_id]);
   co_return {};
 }

@@ -17,8 +17,8 @@ struct WitnessAddress {
   bool operator==(const WitnessAddress&) const = default;
 };
 
-// Returns up to nine targets that are neither failed nor draining, on different servers and in as many
-// failure domains as possible.
+// Returns up to nine targets that are not failed, on different servers and in as many failure domains as
+// possible. Draining ones are the last choice.
 std::vector<WitnessAddress> select_witnesses(const ClusterMap& map);
 
 // Lets a metadata thread prove after a restart that its disk is not old. It raises a number on that disk
@@ -46,9 +46,10 @@ class DiskSequence {
   using Reply = RecordDiskSequenceRequest::Reply;
 
   Task<Status> load_record();
-  Task<> wait_until_disk_is_current();
+  // Returns once the witnesses have nothing more to confirm. It may start run_updates() in `updates`.
+  Task<> recover_logs(TaskGroup& updates);
   // Fails if the disk is old, or if too few witnesses answer.
-  Task<Status> confirm_logs();
+  Task<Status> confirm_logs(std::vector<SavedLog> saved_logs);
   Task<> run_updates();
   const std::vector<WitnessAddress>& get_witnesses();
   Task<Status> advance_sequence(Record record);
@@ -65,6 +66,7 @@ class DiskSequence {
   uint64_t witnessed_sequence_ = 0;  // The highest in a reply.
   std::vector<WitnessAddress> selected_witnesses_;
   uint64_t selection_epoch_ = 0;
+  bool has_started_updates_ = false;
   RpcClient client_;
   TaskGroup notifications_;
 };

@@ -160,7 +160,7 @@ WalkTracker::LookupPlan WalkTracker::begin_lookup(Thread thread, const Link& lin
     if (auto directory =
             is_in_kernel ? use_attributes(*walk, walk->name_index + 1, *inode_id) : std::nullopt) {
       walk->needs_validation = true;
-      return {.directory = std::move(directory)};
+      return {.directory = directory};
     }
   } else if (walk->stage != Stage::kFinished) {
     walk->stage = Stage::kUnknown;

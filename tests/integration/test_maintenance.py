@@ -218,3 +218,15 @@ def test_invalid_arguments_are_refused_with_the_cause(start_cluster, tmp_path):
     assert cluster.run_json("maintenance", "list") == []
     result = run_ridge("local", "up", tmp_path / "new", "--storage", 2, "--domains", 3, exit_code=1)
     assert b"each failure domain needs a server" in result.stderr
+
+
+def test_restore_ends_maintenance(start_cluster, tmp_path):
+    cluster = start_cluster("--domains", 3, storage_count=6)
+    cluster.run("maintenance", "start", "--domain", "rack-0", "--duration", "7d")
+    cluster.run("backup", "create", tmp_path / "backup")
+    cluster.run("maintenance", "stop", "--domain", "rack-0")
+    cluster.run_local("wipe", "meta-0")
+    cluster.run("backup", "restore", tmp_path / "backup", "--config", cluster.directory / "node.toml",
+                "--name", "meta-0", "--data", cluster.directory / "meta-0")
+    cluster.run_local("up")
+    assert cluster.run_json("maintenance", "list") == []

@@ -1,0 +1,85 @@
+"""Witnesses find old disks also if only some groups of a thread had recovered when they were copied."""
+
+import os
+import shutil
+import time
+
+import pytest
+from harness import wait_until
+
+SHARD_SHIFT = 54
+OLD_NAMES = ["meta-1", "meta-2"]
+# promises.md allows a loss only for disks that were copied in the last 2 s before the cut.
+MIN_COPY_AGE_S = 15
+
+
+def read_log(cluster, name):
+    return (cluster.directory / f"logs/{name}.log").read_text()
+
+
+def create_file_in_shards(mount_point, shard_ids):
+    for index in range(200):
+        path = mount_point / f"directory-{index}/file"
+        path.parent.mkdir()
+        path.write_bytes(b"old contents")
+        if path.stat().st_ino >> SHARD_SHIFT in shard_ids:
+            return path
+    raise AssertionError(f"none of 200 files is in one of the shards {shard_ids}")
+
+
+@pytest.mark.slow
+def test_two_old_disks_wait_after_a_second_power_cut(start_cluster, tmp_path):
+    late_names = ["meta-5"]
+    cluster = start_cluster(storage_count=3, meta_count=6)
+    replicas = cluster.run_json("metadata", "replicas")
+    shard_ids = {row["shard"] for row in replicas}
+    shard_ids -= {row["shard"] for row in replicas if row["node"] == "meta-5"}
+    assert 0 in shard_ids, "meta-5 is a voter of the root group"
+    mount_point = cluster.mount()
+    path = create_file_in_shards(mount_point, shard_ids)
+    store_path = f"/{path.relative_to(mount_point)}"
+    cluster.wait_for_resync()
+    node_names = list(cluster.list_nodes())
+
+    with open(path, "r+b", buffering=0) as file:
+        cluster.run_local("kill", *node_names)
+        for name in OLD_NAMES:
+            shutil.copytree(cluster.directory / name, tmp_path / name)
+        cluster.run_local("start", *(name for name in node_names if name not in late_names))
+        start_time = time.monotonic()
+        wait_until(lambda: sum(row["shard"] in shard_ids and row["role"] in ("leader", "follower")
+                               for row in cluster.run_json("metadata", "replicas", exit_code=None))
+                   == 5 * len(shard_ids), "the groups without meta-5 have recovered")
+        time.sleep(3)
+        cluster.run_local("kill", "meta-3", "meta-4")
+        file.write(b"new contents")
+        os.fsync(file.fileno())
+    time.sleep(max(5, start_time + MIN_COPY_AGE_S - time.monotonic()))
+
+    cluster.run_local("kill", *(name for name in node_names if name not in ["meta-3", "meta-4", *late_names]))
+    for name in OLD_NAMES:
+        shutil.rmtree(cluster.directory / name)
+        shutil.move(tmp_path / name, cluster.directory / name)
+    log_offsets = {name: len(read_log(cluster, name)) for name in OLD_NAMES}
+    cluster.run_local("start", *(name for name in node_names if name != "meta-0"))
+    wait_until(lambda: all("its disk is" in read_log(cluster, name)[offset:]
+                           for name, offset in log_offsets.items()), "the witnesses have answered")
+    time.sleep(6)
+    cluster.run_local("start", "meta-0")
+    cluster.run("metadata", "wait")
+    result = cluster.run("cat", f"ridge:{store_path}", exit_code=None)
+    assert result.stdout == b"new contents"
+
+
+@pytest.mark.slow
+def test_draining_server_is_a_witness_if_there_is_no_other(start_cluster):
+    cluster = start_cluster(storage_count=9, meta_count=5)
+    cluster.run("mkdir", "ridge:/directory")
+    cluster.run("server", "drain", "storage-0")
+    time.sleep(3)  # The witnesses are recorded each second.
+    node_names = list(cluster.list_nodes())
+    dead_names = ["meta-0", "storage-1", "storage-2", "storage-3", "storage-4"]
+    cluster.run_local("kill", *node_names)
+    cluster.run_local("start", *(name for name in node_names if name not in dead_names))
+    wait_until(lambda: cluster.run("stat", "ridge:/directory", exit_code=None).returncode == 0,
+               "the cluster serves")
