@@ -82,8 +82,10 @@ Task<> DiskSequence::recover_logs(TaskGroup& updates) {
     if (record_.witnesses.empty() || get_time() < query_time || !(needs_updates || may_confirm)) continue;
     const Status status = co_await confirm_logs(may_confirm ? saved_logs : std::vector<SavedLog>());
     if (status && may_confirm) co_return;
-    // The records of an old disk then list only the logs that have recovered.
-    if (needs_updates && status.has_error_code(ErrorCode::kConflict)) co_return;
+    if (needs_updates && status.has_error_code(ErrorCode::kConflict)) {
+      spdlog::warn("metadata thread {} needs all voters: {}", thread_index_, status.error().message);
+      co_return;  // The later records list only the logs that have recovered.
+    }
     if (needs_updates && status) {
       has_started_updates_ = true;
       updates.spawn(run_updates());
