@@ -39,7 +39,7 @@ our mount point, and the caller has our root. A mount with other mounts below it
 - An error that does not depend on the cached directories can replace their ENOENT: EROFS.
 - A thread that overwrites its own path argument during the call can get an answer from memory for directories that it could once search.
 - `unlink` still looks its name up before the change. One round trip needs a last lookup that is answered without a request.
-- Containers take the slow path. They need a `MountTable` for each mount namespace. A leading `./` is not followed either.
+- Containers take the slow path. They need a `MountPointTable` for each mount namespace. A leading `./` is not followed either.
 - The inspection passes through two threads, because a read of the caller's memory can fault on this mount. `unlink` needs two inspections.
 
 ## Measured

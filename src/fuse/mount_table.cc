@@ -39,10 +39,10 @@ std::vector<MountPoint> read_mount_points(dev_t device_id) {
 
 }  // namespace
 
-MountTable::MountTable(dev_t device_id)
+MountPointTable::MountPointTable(dev_t device_id)
     : device_id_(device_id), change_monitor_(::open(kTablePath, O_RDONLY | O_CLOEXEC)) {}
 
-std::shared_ptr<const std::vector<MountPoint>> MountTable::list_mount_points() {
+std::shared_ptr<const std::vector<MountPoint>> MountPointTable::list_mount_points() {
   pollfd change{.fd = change_monitor_.get(), .events = POLLPRI};
   if (!change_monitor_.is_valid() || ::poll(&change, 1, 0) != 0 || mount_points_ == nullptr)
     mount_points_ = std::make_shared<std::vector<MountPoint>>(read_mount_points(device_id_));

@@ -16,9 +16,9 @@ struct MountPoint {
 };
 
 // Lists where this process's mount namespace has the root of one file system.
-class MountTable {
+class MountPointTable {
  public:
-  explicit MountTable(dev_t device_id);
+  explicit MountPointTable(dev_t device_id);
 
   // Returns the current mounts that have no other mount on or below them, so that no path leaves them.
   std::shared_ptr<const std::vector<MountPoint>> list_mount_points();

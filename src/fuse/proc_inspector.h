@@ -51,7 +51,7 @@ class ProcInspector final : public CallerInspector {
   // Reading an environment waits for a lock that the process can hold during a request to this mount.
   ThreadPool environment_threads_{4};
   ThreadPool path_threads_{2};
-  std::optional<MountTable> mount_table_;
+  std::optional<MountPointTable> mount_table_;
 };
 
 }  // namespace ridge
