@@ -74,7 +74,7 @@ Task<> wait_for_unmount(int root) {
   const UniqueDescriptor table_file(::open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
   pollfd change{.fd = table_file.get(), .events = POLLPRI};
   while (true) {
-    const Result<MountPointTable> table = MountPointTable::load();
+    const Result<MountTable> table = MountTable::load();
     if (table && !table->find_config_path(makedev(status.stx_dev_major, status.stx_dev_minor))) co_return;
     co_await sleep_for(kUnmountPollInterval);
     while (table && ::poll(&change, 1, 0) == 0) co_await sleep_for(kUnmountPollInterval);
