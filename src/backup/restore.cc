@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "backup/verification.h"
-#include "meta/files/map_tracker.h"
+#include "meta/files/repair/map_tracker.h"
 #include "meta/files/totals.h"
 #include "meta/namespace/inode_allocator.h"
 #include "meta/records.h"

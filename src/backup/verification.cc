@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "meta/files/grant_table.h"
+#include "meta/files/reclamation/grant_table.h"
 #include "meta/inode.h"
 #include "replica/write_list.h"
 #include "root/records.h"

@@ -3,7 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "meta/change_log/replay.h"
-#include "meta/files/restored_deletions.h"
+#include "meta/files/reclamation/restored_deletions.h"
 #include "meta/leases/range_lease_service.h"
 #include "meta/namespace/namespace.h"
 #include "meta/session_table.h"

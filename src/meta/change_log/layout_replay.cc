@@ -2,9 +2,9 @@
 
 #include "base/simulation_hooks.h"
 #include "layout/health.h"
-#include "meta/files/blob_checker.h"
 #include "meta/files/file_edit.h"
-#include "meta/files/transfer_runner.h"
+#include "meta/files/mirrors/transfer_runner.h"
+#include "meta/files/repair/blob_checker.h"
 
 namespace ridge {
 namespace {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "meta/files/chunk_resyncer.h"
-#include "meta/files/outage_counter.h"
-#include "meta/files/shard_checker.h"
-#include "meta/files/target_evacuator.h"
+#include "meta/files/repair/outage_counter.h"
+#include "meta/files/repair/shard_checker.h"
+#include "meta/files/repair/target_evacuator.h"
+#include "meta/files/resync/chunk_resyncer.h"
 #include "rpc/server.h"
 
 namespace ridge {

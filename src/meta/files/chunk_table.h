@@ -7,8 +7,8 @@
 
 #include "layout/record_size.h"
 #include "meta/files/chunk_cache.h"
-#include "meta/files/deletion_queue.h"
 #include "meta/files/file_options.h"
+#include "meta/files/reclamation/deletion_queue.h"
 #include "meta/files/target_index.h"
 #include "meta/inode.h"
 #include "protocol/file_messages.h"

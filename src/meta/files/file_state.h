@@ -6,17 +6,17 @@
 #include <vector>
 
 #include "meta/change_log/change_queue.h"
-#include "meta/files/blob_recorder.h"
 #include "meta/files/chunk_table.h"
-#include "meta/files/grant_table.h"
-#include "meta/files/late_blob_checker.h"
-#include "meta/files/layout_holds.h"
-#include "meta/files/map_tracker.h"
-#include "meta/files/resync_claims.h"
-#include "meta/files/resync_pacer.h"
-#include "meta/files/resync_queue.h"
-#include "meta/files/transfer_table.h"
-#include "meta/files/write_holds.h"
+#include "meta/files/mirrors/blob_recorder.h"
+#include "meta/files/mirrors/transfer_table.h"
+#include "meta/files/reclamation/grant_table.h"
+#include "meta/files/repair/map_tracker.h"
+#include "meta/files/resync/resync_claims.h"
+#include "meta/files/resync/resync_pacer.h"
+#include "meta/files/resync/resync_queue.h"
+#include "meta/files/writes/late_blob_checker.h"
+#include "meta/files/writes/layout_holds.h"
+#include "meta/files/writes/write_holds.h"
 #include "meta/shard.h"
 
 namespace ridge {

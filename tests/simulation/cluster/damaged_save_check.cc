@@ -2,7 +2,7 @@
 
 #include "admin/file_admin.h"
 #include "layout/health.h"
-#include "meta/files/outage_counter.h"
+#include "meta/files/repair/outage_counter.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
 #include "support/disk_rollback.h"

@@ -3,9 +3,9 @@
 #include <map>
 
 #include "base/checksum.h"
-#include "meta/files/failed_save_service.h"
 #include "meta/files/file_edit.h"
-#include "meta/files/shard_checker.h"
+#include "meta/files/repair/shard_checker.h"
+#include "meta/files/writes/failed_save_service.h"
 #include "protocol/storage_messages.h"
 #include "simulation/files/file_cluster.h"
 

@@ -1,6 +1,6 @@
 #include <deque>
 
-#include "meta/files/resync_pacer.h"
+#include "meta/files/resync/resync_pacer.h"
 #include "support/simulation_test.h"
 
 namespace ridge {

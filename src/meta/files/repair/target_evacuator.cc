@@ -1,0 +1,125 @@
+#include "meta/files/repair/target_evacuator.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "layout/health.h"
+#include "layout/placement.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kRequestTime = 5s;
+constexpr size_t kMaxTaskCount = 8;
+
+using TargetsByDomain = absl::btree_map<DomainId, std::vector<TargetId>>;
+
+// Returns the bytes of the chunk on `source_id`, or zero if they can move to none of the `destinations`. Adds
+// the destinations that would lower the chunk's fault tolerance, or that resync would undo, to
+// `excluded_target_ids`. The placement rule alone allows that, because it lets one mirror's parity share a
+// domain with another mirror.
+uint64_t plan_move(const ChunkSnapshot& snapshot, TargetId source_id, const TargetsByDomain& destinations,
+                   const ClusterMap& map, std::vector<TargetId>& excluded_target_ids) {
+  uint64_t byte_count = 0;
+  absl::btree_set<DomainId> used_domain_ids;
+  for (const SizedBlob& sized : list_blobs(snapshot.chunk)) {
+    const TargetInfo* target = map.find_target(sized.blob.target_id);
+    if (sized.blob.target_id == source_id) {
+      byte_count += sized.size;
+    } else if (target != nullptr && destinations.contains(target->domain_id)) {
+      used_domain_ids.insert(target->domain_id);
+    }
+  }
+  const uint32_t tolerance = std::max(1U, assess_chunk(snapshot.layout, snapshot.chunk, map).fault_tolerance);
+  size_t domain_count = destinations.size();
+  for (const DomainId domain_id : used_domain_ids) {
+    const std::vector<TargetId>& target_ids = destinations.at(domain_id);
+    Chunk chunk = snapshot.chunk;
+    visit_blobs(chunk, [&](BlobRef& blob) {
+      if (blob.target_id == source_id) blob.target_id = target_ids.front();
+    });
+    if (assess_chunk(snapshot.layout, chunk, map).fault_tolerance >= tolerance &&
+        find_colocated_blobs(snapshot.layout, chunk, map).empty())
+      continue;
+    std::ranges::copy(target_ids, std::back_inserter(excluded_target_ids));
+    --domain_count;
+  }
+  return domain_count > 0 ? byte_count : 0;
+}
+
+}  // namespace
+
+Task<> TargetEvacuator::move_chunk(ChunkAssignment task, uint64_t byte_count, Progress& progress) {
+  const std::pair chunk_id(task.inode_id, task.index);
+  moving_chunks_.insert(chunk_id);
+  const absl::Cleanup finish = [&] { moving_chunks_.erase(chunk_id); };
+  progress.moving_bytes += byte_count;
+  const ChunkOutcome outcome = co_await resyncer_.resync_chunk(std::move(task));
+  progress.moving_bytes -= byte_count;
+  progress.moved_bytes += outcome.moved_bytes;
+}
+
+Task<Result<EvacuateTargetReply>> TargetEvacuator::evacuate_target(const Identity& identity,
+                                                                   EvacuateTargetRequest request) {
+  if (request.cursor.empty() && identity.role != Role::kServer) {
+    co_await state_.shard.get_audit_log().commit_record(
+        make_audit_record(identity, 0, "rebalance",
+                          fmt::format("target {}, at most {} bytes", request.target_id, request.max_bytes)));
+  }
+  RIDGE_CO_TRY(co_await state_.adopt_map(request.map_epoch));
+  const TargetSet excluded_target_ids(request.excluded_target_ids.begin(), request.excluded_target_ids.end());
+  TargetsByDomain destinations;
+  for (const TargetInfo& target : state_.shard.get_map().targets) {
+    if (is_target_writable(target) && !excluded_target_ids.contains(target.id))
+      destinations[target.domain_id].push_back(target.id);
+  }
+  const ResyncScope scope{.is_repair_only = true, .evacuated_target_ids = {request.target_id}};
+  EvacuateTargetReply reply{.next_cursor = request.cursor};
+  const std::vector<FileChunks> files = state_.scan_target_chunks(*BackgroundTransaction(state_.leadership),
+                                                                  {request.target_id}, reply.next_cursor);
+  const TimePoint deadline = get_time() + kRequestTime;
+  Progress progress;
+  bool has_reached_limit = false;
+  TaskGroup tasks;
+  for (const FileChunks& file : files) {
+    for (const Chunk& chunk : file.chunks) {
+      co_await tasks.join(kMaxTaskCount - 1);
+      if (get_time() >= deadline) break;
+      // The requests for other targets meet the same chunks.
+      if (moving_chunks_.contains({file.inode.id, chunk.index})) continue;
+      const std::optional<ChunkSnapshot> snapshot = resyncer_.read_snapshot(file.inode.id, chunk.index);
+      if (!snapshot) continue;
+      // A domain has become usable since the chunk was stored. Any other move would leave it colocated.
+      if (!find_colocated_blobs(snapshot->layout, snapshot->chunk, state_.shard.get_map()).empty()) {
+        tasks.spawn(
+            move_chunk({.inode_id = file.inode.id, .index = chunk.index, .is_pausable = true}, 0, progress));
+        continue;
+      }
+      const auto keeps_space = [&](const BlobRef& blob) {
+        return blob.target_id == request.target_id && state_.is_blob_retained(blob.blob_id);
+      };
+      if (has_blob(snapshot->chunk, keeps_space)) continue;
+      ChunkAssignment task{file.inode.id, chunk.index, scope, false, request.excluded_target_ids};
+      const uint64_t byte_count = plan_move(*snapshot, request.target_id, destinations,
+                                            state_.shard.get_map(), task.excluded_target_ids);
+      if (progress.moved_bytes + progress.moving_bytes + byte_count > request.max_bytes) {
+        has_reached_limit = true;
+      } else if (byte_count > 0) {
+        tasks.spawn(move_chunk(std::move(task), byte_count, progress));
+      }
+    }
+  }
+  co_await tasks.join();
+  reply.moved_bytes = progress.moved_bytes;
+  if (has_reached_limit) {
+    reply.next_cursor.clear();
+  } else if (get_time() >= deadline && reply.moved_bytes > 0) {
+    // The page is visited again. A zero byte sorts before every key.
+    reply.next_cursor = request.cursor.empty() ? std::string(1, '\0') : request.cursor;
+  }
+  co_await wait_for_earlier_commits(state_.leadership);
+  co_return reply;
+}
+
+}  // namespace ridge
