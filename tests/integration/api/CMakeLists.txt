@@ -7,3 +7,9 @@ add_executable(exit_program exit_program.cc)
 target_link_libraries(exit_program PRIVATE ridge_shared OpenSSL::Crypto)
 set_target_properties(exit_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 add_dependencies(c_api_test exit_program)
+
+# It loads the library with dlopen, so it must not link it.
+add_executable(plugin_program plugin_program.c)
+target_include_directories(plugin_program PRIVATE ${PROJECT_SOURCE_DIR}/include)
+set_target_properties(plugin_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+add_dependencies(c_api_test plugin_program)

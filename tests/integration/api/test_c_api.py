@@ -55,10 +55,8 @@ def test_exit_saves_buffered_writes_or_flags_their_file(start_cluster):
 
 
 @pytest.mark.parametrize("options", [(), ("--tls",)], ids=["plain", "tls"])
-def test_exit_saves_the_writes_of_handlers_from_before_dlopen(start_cluster, tmp_path, options):
+def test_exit_saves_the_writes_of_handlers_from_before_dlopen(start_cluster, options):
     cluster = start_cluster(*options, storage_count=2)
-    subprocess.run(["clang-19", "-I", SOURCE_DIRECTORY / "include", "-o", tmp_path / "program",
-                    SOURCE_DIRECTORY / "tests/integration/api/plugin_program.c"], check=True)
-    subprocess.run([tmp_path / "program", BUILD_DIRECTORY / "lib/libridge.so", "/file"], check=True,
-                   env=cluster.environment, timeout=COMMAND_TIMEOUT_S)
+    subprocess.run([BUILD_DIRECTORY / "tests/bin/plugin_program", BUILD_DIRECTORY / "lib/libridge.so",
+                    "/file"], check=True, env=cluster.environment, timeout=COMMAND_TIMEOUT_S)
     assert cluster.read_file("/file") == b"body,footer,footer"
