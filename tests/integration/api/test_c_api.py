@@ -4,7 +4,7 @@ import subprocess
 from collections.abc import Callable
 
 import pytest
-from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, SOURCE_DIRECTORY, Cluster
+from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Cluster
 
 
 def run_test_program(cluster: Cluster, directory: str, test_filter: str) -> None:
