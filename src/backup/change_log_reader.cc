@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/simulation_hooks.h"
-#include "meta/change_log/page_store.h"
+#include "meta/change_log/page_history.h"
 
 namespace ridge {
 namespace {
@@ -20,7 +20,8 @@ struct PageRange {
 
 // The restores and overrides of a shard.
 struct RestoreHistory {
-  Task<> visit_page(BlobId /*blob_id*/, Result<ChangeLogPage> page) {
+  Task<> visit_page(const StoredPage& stored_page, Result<ChangeLogPage> page) {
+    if (page) pages.add_page(stored_page, *page);
     if (page) missing_page_blob_ids.insert(page->missing_page_blob_id);
     if (page && page->follows_restore && page->restored_content_sequence)
       restored_content_sequences[page->first_sequence + 1] = *page->restored_content_sequence;
@@ -43,18 +44,21 @@ struct RestoreHistory {
     return {sequence, static_cast<size_t>(restore_count), is_undone(sequence)};
   }
 
+  PageHistory pages;
   // By the first content sequence of each incarnation.
   std::map<uint64_t, uint64_t> restored_content_sequences;
   std::set<BlobId> missing_page_blob_ids;  // The reader erases those that it finds.
 };
 
 struct ChangeLogReader {
-  Task<> visit_page(BlobId blob_id, Result<ChangeLogPage> page) {
+  Task<> visit_page(const StoredPage& stored_page, Result<ChangeLogPage> page) {
+    const BlobId blob_id = stored_page.blob.blob_id;
     if (!page) {
       is_sealed = false;
       co_return;
     }
     history.missing_page_blob_ids.erase(blob_id);
+    if (!history.pages.trim_page(stored_page, *page)) co_return;
     uint64_t sequence = page->first_sequence;
     for (const ChangeBatch& batch : page->batches) {
       if (sequence >= first_sequence) {
@@ -111,6 +115,12 @@ struct ChangeLogReader {
           "after those images",
           shard_id, *blob_id);
     }
+    if (const BlobId blob_id = history.pages.get_ambiguous_blob_id(); blob_id != BlobId{}) {
+      return make_error(ErrorCode::kDataUnavailable,
+                        "blob {} of the change log of shard {} has two versions, because the metadata disk "
+                        "went back in time; create a new backup and compare the two backups",
+                        blob_id, shard_id);
+    }
     if (!has_lost_tail) return {};
     return make_error(
         ErrorCode::kDataUnavailable,
@@ -146,6 +156,7 @@ Task<Result<std::optional<WallTime>>> read_change_log(ClusterConnection& connect
   PageLister history_lister(connection, first_blob_id);
   co_await visit_pages(connection, history_lister,
                        std::bind_front(&RestoreHistory::visit_page, &reader.history));
+  reader.history.pages.finish();
   PageLister lister(connection, first_blob_id);
   co_await visit_pages(connection, lister, std::bind_front(&ChangeLogReader::visit_page, &reader));
   RIDGE_CO_TRY(seal);

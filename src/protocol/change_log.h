@@ -121,6 +121,8 @@ struct ChangeLogState {
   bool is_disabled = false;
   std::optional<uint64_t> restored_content_sequence;  // For the next page.
   BlobId missing_page_blob_id{};                      // For the next page.
+  // Since format version 5. A page's number is at least this plus get_clock_page_number().
+  uint64_t page_number_offset = 0;
 };
 
 // The upper half of a shard's blob ids belongs to the change log. Format version 1 used its first half.

@@ -298,6 +298,7 @@ Task<Status> ChangeLogger::write_page() {
   ChangeLogState& log = queue_.modify_state(state_.leadership);
   log.is_unsealed &= page.is_unsealed;
   log.unannounced_target_ids = merge_target_ids(log.unannounced_target_ids, page.evacuated_target_ids);
+  log.next_page_number = std::max(log.next_page_number, get_clock_page_number() + log.page_number_offset);
   const BlobId blob_id = get_page_blob_id(state_.shard.get_id(), log.next_page_number++);
   co_await state_.leadership.commit_transaction();
 

@@ -51,6 +51,11 @@ uint64_t get_initial_page_number(uint64_t term) {
   return 1 + raft::get_incarnation(term) * kMaxPagesPerSecond;
 }
 
+uint64_t get_clock_page_number() {
+  const Duration time = std::max(get_runtime().get_wall_time().time_since_epoch(), Duration{});
+  return static_cast<uint64_t>(time / (Duration(1s) / int64_t{kMaxPagesPerSecond}));
+}
+
 PageLister::PageLister(ClusterConnection& connection, BlobId first_blob_id)
     : connection_(connection), shard_id_(get_shard_id(first_blob_id)) {
   for (const TargetInfo& target : connection.get_map()->targets) {
@@ -177,16 +182,18 @@ Task<> visit_pages(ClusterConnection& connection, PageLister& lister, PageVisito
       while (reads.size() < std::min(pages.size() - index, kMaxConcurrentReadCount))
         reads.push_back(read_page(connection, pages[index + reads.size()]));
       for (Result<ChangeLogPage>& page : co_await when_all(std::move(reads)))
-        co_await visitor(pages[index++].blob.blob_id, std::move(page));
+        co_await visitor(pages[index++], std::move(page));
     }
   }
 }
 
 uint32_t count_missing_copies(const ClusterMap& map, const StoredPage& page) {
   absl::btree_set<DomainId> domain_ids = list_page_domains(map, page);
+  const bool has_usable_copy = !domain_ids.empty();
   uint32_t missing_count = 0;
   for (const TargetInfo& target : map.targets) {
     if (domain_ids.size() >= kChangeLogCopyCount) break;
+    if (has_usable_copy && std::ranges::count(page.conflicting_target_ids, target.id) > 0) continue;
     if (is_target_writable(target) && domain_ids.insert(target.domain_id).second) ++missing_count;
   }
   return missing_count;
@@ -224,6 +231,8 @@ Task<Status> store_page_copies(ClusterConnection& connection, StoredPage& page, 
         page.target_ids.push_back(targets[index]->id);
       else
         last_error = replies[index].error();
+      if (replies[index].has_error_code(ErrorCode::kAlreadyExists))
+        page.conflicting_target_ids.push_back(targets[index]->id);
       if (replies[index].has_error_code(ErrorCode::kTimeout) && timeout < kMaxPutTimeout &&
           connection.get_map()->find_target(targets[index]->id)->state == TargetState::kUp)
         candidates.push_back(targets[index]);

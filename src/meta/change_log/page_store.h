@@ -15,6 +15,8 @@ struct StoredPage {
   ListedBlob blob;
   std::vector<TargetId> target_ids;
   bool may_use_reserve = false;  // As in PutBlobRequest.
+  // They have refused the page, because they have another version of it. See PageHistory.
+  std::vector<TargetId> conflicting_target_ids;
 };
 
 // Lists the intact pages of one shard on all targets that are up, in the order of their ids.
@@ -51,6 +53,9 @@ class PageLister {
 // Returns the number of the first page of a log that starts in `term`. An override may have discarded an
 // earlier start of the log, whose pages remain and have lower numbers.
 uint64_t get_initial_page_number(uint64_t term);
+// Returns the wall time in units of page numbers. Page numbers advance with it, so that a sole voter with an
+// old disk continues after the pages that it has forgotten.
+uint64_t get_clock_page_number();
 
 // Returns text such as "storage-1 (target 2), storage-4 (target 5) and 30 more".
 std::string describe_targets(const ClusterMap& map, std::span<const TargetId> target_ids);
@@ -67,10 +72,11 @@ Task<Result<ByteChain>> read_page_bytes(ClusterConnection& connection, StoredPag
 Task<Result<ChangeLogPage>> read_page(ClusterConnection& connection, StoredPage page);
 
 // Reads several pages at a time, and visits them in the order of `lister`.
-using PageVisitor = std::function<Task<>(BlobId blob_id, Result<ChangeLogPage> page)>;
+using PageVisitor = std::function<Task<>(const StoredPage& stored_page, Result<ChangeLogPage> page)>;
 Task<> visit_pages(ClusterConnection& connection, PageLister& lister, PageVisitor visitor);
 
-// Returns how many copies `page` lacks, of those that the writable failure domains allow.
+// Returns how many copies `page` lacks, of those that the writable failure domains allow. A conflicting
+// target counts only while `page` has no usable copy.
 uint32_t count_missing_copies(const ClusterMap& map, const StoredPage& page);
 
 // Stores the missing copies, and adds their targets to `page`. With `anchor_ids`, it uses only those, and

@@ -4,7 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "meta/change_log/layout_replay.h"
-#include "meta/change_log/page_store.h"
+#include "meta/change_log/page_history.h"
 #include "meta/namespace/inode_allocator.h"
 
 namespace ridge {
@@ -15,6 +15,7 @@ constexpr Duration kWarningInterval = 30s;
 // More than a shard can use after its last page.
 constexpr uint64_t kSequenceMargin = uint64_t{1} << 38;
 constexpr uint64_t kGrantMargin = uint64_t{1} << 27;
+constexpr uint64_t kPageMargin = uint64_t{1} << 36;  // Two years of get_clock_page_number().
 
 // The batches that the shard had not stored before its restore or override may be on no target, and the
 // restore of an older backup needs their layouts.
@@ -142,8 +143,14 @@ class Replay {
   }
 
   Task<Status> apply_pages() {
-    PageLister lister(connection_, first_blob_id_);
     page_status_ = {};
+    history_ = {};
+    PageLister history_lister(connection_, first_blob_id_);
+    co_await visit_pages(connection_, history_lister, std::bind_front(&Replay::add_to_history, this));
+    RIDGE_CO_TRY(page_status_);
+    history_.finish();
+
+    PageLister lister(connection_, first_blob_id_);
     next_sequence_ = backup_sequence_;
     fragments_.reset();
     co_await visit_pages(connection_, lister, std::bind_front(&Replay::apply_page, this));
@@ -151,10 +158,19 @@ class Replay {
     co_return check_unread_targets(lister);
   }
 
-  Task<> apply_page(BlobId blob_id, Result<ChangeLogPage> page) {
+  Task<> add_to_history(const StoredPage& stored_page, Result<ChangeLogPage> page) {
+    if (page)
+      history_.add_page(stored_page, *page);
+    else
+      page_status_ = page.error();
+    co_return;
+  }
+
+  Task<> apply_page(const StoredPage& stored_page, Result<ChangeLogPage> page) {
     if (!page) page_status_ = page.error();
-    if (blob_id > last_blob_id_) page_status_ = make_error(ErrorCode::kBusy, "a later page has appeared");
-    if (!page_status_) co_return;
+    if (stored_page.blob.blob_id > last_blob_id_)
+      page_status_ = make_error(ErrorCode::kBusy, "a later page has appeared");
+    if (!page_status_ || !history_.trim_page(stored_page, *page)) co_return;
     has_gap_ |= (page->follows_restore ? page->restored_end_sequence : page->first_sequence) > next_sequence_;
     // A page without batches also ends a restore's skip of sequence numbers.
     if (page->first_sequence > next_sequence_) fragments_.reset();
@@ -190,9 +206,12 @@ class Replay {
     log.backed_up_sequence = log.first_sequence = log.end_sequence =
         std::max(log.end_sequence, next_sequence_ + kSequenceMargin);
     requeue_batches(*transaction, log);
+    const uint64_t clock_page_number = get_clock_page_number();
+    log.next_page_number += to_integer(last_blob_id_) - to_integer(first_blob_id_);
     // The random term separates two restores that have read the same pages.
-    log.next_page_number += to_integer(last_blob_id_) - to_integer(first_blob_id_) + kGrantMargin +
-                            get_runtime().get_random()() % kGrantMargin;
+    log.next_page_number = std::max(log.next_page_number, clock_page_number + log.page_number_offset) +
+                           kPageMargin + get_runtime().get_random()() % kPageMargin;
+    log.page_number_offset = log.next_page_number - clock_page_number;
     log.evacuated_target_ids.clear();
     log.unannounced_target_ids = last_page_.evacuated_target_ids;
     log.announced_target_count = std::max(log.announced_target_count, last_page_.target_count);
@@ -223,6 +242,7 @@ class Replay {
   bool has_damaged_tail_ = false;
   bool has_gap_ = false;  // Batches before the last page are on none of the targets that this attempt read.
 
+  PageHistory history_;
   Status page_status_;
   uint64_t next_sequence_ = 0;
   std::optional<std::string> fragments_;  // Empty if the first fragment is missing.

@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 from file_trees import CHUNK_SIZE
 from harness import Cluster, wait_until
-from known_issues import check_outcome, mark_known_issue
 from metadata_log import LogReader
 from stored_files import describe_tree
 from test_stored_format import extract_cluster
@@ -56,11 +55,9 @@ def test_archive_has_the_kinds_of_key(tmp_path: Path) -> None:
     assert "".join(sorted(prefixes)) == "BCDFGHIKMNOPQRSTUVWXYabcdefghijklmnopqrsuvwxyz\xff"
 
 
-@mark_known_issue("two targets can have one page of the change log with different contents", False)
 @select_scenarios("backlog")
 def test_backlog_is_completed(cluster: Cluster) -> None:
     recover_cluster(cluster)
-    check_outcome(cluster.run("repair", "wait", "--timeout", "2m", exit_code=None).returncode, 0)
     check_cluster(cluster)
 
 

@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 
+#include <ranges>
+
+#include "base/checksum.h"
 #include "cluster/rebalancing.h"
 #include "meta/change_log/page_store.h"
 #include "unit/backup/restore_fixture.h"
@@ -328,6 +331,94 @@ SIMULATION_TEST_F(RepeatedRestore, DiffFailsWhileEveryCopyOfTheLastPageIsRolledB
   exchange_disk(get_server_name(*map, last_page.target_ids.front()));
   co_await sleep_for(10s);
   EXPECT_THAT(co_await list_changes("/backups/1"), testing::ElementsAre("deleted /deleted"));
+}
+
+struct SoleMetadataNode : RepeatedRestore {
+  SoleMetadataNode() : RepeatedRestore({.meta_count = 1, .shard_count = 1}) {}
+
+  Task<> remove_files(std::vector<std::string> names) {
+    for (const std::string& name : names)
+      CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, name));
+    co_await sleep_for(5s);
+  }
+
+  // Gives the first copy of the last page with batches other contents, as format version 4 could.
+  Task<> plant_version_of_last_page(Duration time_offset) {
+    CO_ASSERT_ASSIGN(
+        const auto server_connection,
+        co_await ClusterConnection::connect(cluster.get_connection_options({.role = Role::kServer})));
+    ClusterConnection& connection = *server_connection;
+    const std::vector<StoredPage> pages = co_await list_pages();
+    for (const StoredPage& stored_page : pages | std::views::reverse) {
+      CO_ASSERT_ASSIGN(ChangeLogPage page, co_await read_page(connection, stored_page));
+      if (page.batches.empty()) continue;
+      page.write_time += time_offset;
+      page.batches.push_back({.changes = {{.inode_id = inode_ids.front()}}});
+      const ByteChain data = Bytes::take_string(encode(page));
+      const BlobId blob_id = stored_page.blob.blob_id;
+      const TargetId target_id = stored_page.target_ids.front();
+      CO_ASSERT_OK(co_await connection.call_target(target_id, DeleteBlobsRequest{std::vector(1, blob_id)}));
+      CO_ASSERT_OK(co_await connection.call_target(
+          target_id, PutBlobRequest{.blob_id = blob_id, .checksum = compute_checksum(data), .data = data}));
+      co_return;
+    }
+    ADD_FAILURE() << "no page has batches";
+  }
+
+  Task<> restore_with_two_versions(Duration time_offset) {
+    co_await start_cluster();
+    CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/0", make_contents(0)));
+    inode_ids = {file.inode_id};
+    CO_ASSERT_OK(co_await put_file("/deleted", ""));
+    co_await back_up("/backups/1");
+    co_await remove_files(std::vector<std::string>(1, "deleted"));
+    co_await plant_version_of_last_page(time_offset);
+    // Each version now lacks copies, and the servers that could take them have the other one.
+    co_await collect_garbage();
+    CO_ASSERT_OK(co_await wait_for_repair(cluster.get_connection()));
+    co_await restore({"/backups/1"});
+    co_await expect_intact_files();
+  }
+};
+
+SIMULATION_TEST_F(SoleMetadataNode, PagesAfterAnOldDiskReplaceTheDiscardedOnes) {
+  co_await back_up_new_files();
+  for (const char* path : {"/a", "/b", "/c"}) CO_ASSERT_OK(co_await put_file(path, ""));
+  CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+  co_await sleep_for(5s);
+  SimulatedHost& host = cluster.get_host("meta-0");
+  const DiskSnapshot old_disk = host.get_disk().take_snapshot("/data");
+  for (const char* name : {"a", "b"}) co_await remove_files(std::vector<std::string>(1, name));
+  host.kill();
+  host.get_disk().restore_snapshot(old_disk);
+  cluster.start_node("meta-0");
+  co_await wait_for_restore();
+  // These layout changes have the sequence numbers of the discarded removals.
+  co_await convert_files({.geometry = {2, 1}});
+  co_await remove_files(std::vector<std::string>(1, "c"));
+  CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+  co_await sleep_for(30s);
+  const std::vector<BlobId> blob_ids = co_await list_blob_ids();
+  const std::vector<StoredPage> pages = co_await list_pages();
+  EXPECT_TRUE(std::ranges::adjacent_find(
+                  pages, {}, [](const StoredPage& page) { return page.blob.blob_id; }) == pages.end())
+      << "a page has two versions";
+
+  co_await restore({"/backups/1"});
+  co_await expect_intact_files();
+  EXPECT_EQ(co_await list_blob_ids(), blob_ids);
+  EXPECT_THAT(co_await list_changes("/backups/1"), testing::ElementsAre("created /a", "created /b"));
+}
+
+SIMULATION_TEST_F(SoleMetadataNode, LaterVersionOfAPageWins) {
+  co_await restore_with_two_versions(-1s);
+  EXPECT_THAT(co_await list_changes("/backups/1"), testing::ElementsAre("deleted /deleted"));
+}
+
+SIMULATION_TEST_F(SoleMetadataNode, DiffFailsIfNoVersionOfAPageIsLater) {
+  co_await restore_with_two_versions(0s);
+  EXPECT_THAT(co_await list_changes("/backups/1"),
+              testing::ElementsAre("deleted /deleted", describe_error(ErrorCode::kDataUnavailable)));
 }
 
 SIMULATION_TEST_F(RepeatedRestore, ReplyDoesNotWaitForABacklogOfPages) {
