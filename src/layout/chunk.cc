@@ -29,6 +29,12 @@ uint64_t find_capability(std::span<const ReadCapability> capabilities, BlobId bl
   return match != capabilities.end() && match->blob_id == blob_id ? match->value : 0;
 }
 
+std::string_view find_mask_token(std::span<const ReadCapability> capabilities, const Layer& layer) {
+  const BlobId blob_id = layer.units.front().blob_id;
+  const auto match = std::ranges::lower_bound(capabilities, blob_id, {}, &ReadCapability::blob_id);
+  return match != capabilities.end() && match->blob_id == blob_id ? match->mask_token : std::string_view();
+}
+
 const ChunkCopy& get_current_copy(const Chunk& chunk) {
   // The copy with the most layers knows the most about which bytes are unchanged.
   const ChunkCopy* result = nullptr;

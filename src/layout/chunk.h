@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/ids.h"
@@ -105,6 +106,8 @@ struct ChunkFlags {
 struct ReadCapability {
   BlobId blob_id{};
   uint64_t value = 0;
+  // Instead of `value`, for all units of the layer that begins with `blob_id`: an encrypted MaskedLayer.
+  std::string mask_token;
 
   bool operator==(const ReadCapability&) const = default;
 };
@@ -139,6 +142,8 @@ ChunkCopy& get_or_add_copy(Chunk& chunk, MirrorId mirror_id);
 
 // Returns zero if there is none.
 uint64_t find_capability(std::span<const ReadCapability> capabilities, BlobId blob_id);
+// Returns an empty string unless the layer is masked.
+std::string_view find_mask_token(std::span<const ReadCapability> capabilities, const Layer& layer);
 
 // Returns a current copy. Every stored chunk has one.
 const ChunkCopy& get_current_copy(const Chunk& chunk);

@@ -84,12 +84,6 @@ Status check_ownership_change(const Caller& caller, const AttributeChange& chang
   return {};
 }
 
-bool may_add_readers(const AttributeChange& change, const Inode& inode) {
-  if ((inode.mode & S_IRGRP) != 0 && (inode.mode & S_IROTH) != 0) return false;
-  return (change.mode.value_or(0) & ~inode.mode & (S_IRGRP | S_IROTH)) != 0 ||
-         change.group_id.value_or(inode.group_id) != inode.group_id;
-}
-
 Status check_attribute_change(const Caller& caller, const AttributeChange& change, const Inode& inode) {
   RIDGE_TRY(check_ownership_change(caller, change, inode));
   const bool has_explicit_time = (change.access_time && change.access_time->time) ||
@@ -185,7 +179,6 @@ Status apply_attribute_change(const Caller& caller, const AttributeChange& chang
   RIDGE_TRY(check_attribute_change(caller, change, inode));
   if (change.size) record_content_change(caller, now, inode);
   if (should_clear_set_id_bits(caller, change, inode)) clear_set_id_bits(caller, inode);
-  if (may_add_readers(change, inode)) inode.disclosed_generation = inode.contents.layout.data_generation;
   inode.user_id = change.user_id.value_or(inode.user_id);
   inode.group_id = change.group_id.value_or(inode.group_id);
   if (change.mode) {
@@ -205,8 +198,15 @@ WallTime select_modification_time(const Caller& caller, const Inode& inode,
   return requested_time && check_owner(caller, inode) ? *requested_time : now;
 }
 
-uint32_t get_mode_for_generation(const Inode& inode, Generation generation) {
-  return generation < inode.disclosed_generation ? inode.mode & S_IRWXU : inode.mode;
+bool may_add_readers(const DirectoryPermissions& before, const DirectoryPermissions& after) {
+  constexpr uint32_t kReadBits = S_IRGRP | S_IROTH;
+  if ((before.mode & kReadBits) == kReadBits) return false;
+  return (after.mode & ~before.mode & kReadBits) != 0 || after.group_id != before.group_id;
+}
+
+uint32_t get_mode_for_generation(const Inode& inode, Generation generation, bool is_open) {
+  const bool may_be_overwritten = generation < inode.contents.layout.data_generation || is_open;
+  return may_be_overwritten && generation < inode.disclosed_generation ? inode.mode & S_IRWXU : inode.mode;
 }
 
 FileLayout redact_layout(const Caller& caller, FileLayout layout) {

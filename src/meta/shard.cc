@@ -43,15 +43,18 @@ Shard::~Shard() = default;
 void Shard::add_read_capabilities(const Identity& identity, uint32_t owner_user_id,
                                   std::vector<Chunk>& chunks) const {
   if (identity.role != Role::kUser) return;
+  const auto issue_capability = [&](BlobId id) { return capabilities_.issue_read_capability(identity, id); };
   for (Chunk& chunk : chunks) {
-    const auto add_capability = [&](BlobId blob_id) {
-      chunk.capabilities.push_back({blob_id, capabilities_.issue_read_capability(identity, blob_id)});
-    };
-    if (identity.user_id == owner_user_id || identity.user_id == 0) {
-      for (const ChunkCopy& copy : chunk.copies)
-        visit_blobs(copy, [&](const BlobRef& blob) { add_capability(blob.blob_id); });
-    } else {
-      std::ranges::for_each(redact_earlier_contents(chunk), add_capability);
+    if (identity.user_id != owner_user_id && identity.user_id != 0) {
+      redact_earlier_contents(chunk, issue_capability, [&](const MaskedLayer& mask) {
+        return capabilities_.issue_token(identity, encode(mask));
+      });
+      continue;
+    }
+    for (const ChunkCopy& copy : chunk.copies) {
+      visit_blobs(copy, [&](const BlobRef& blob) {
+        chunk.capabilities.push_back({blob.blob_id, issue_capability(blob.blob_id)});
+      });
     }
     std::ranges::sort(chunk.capabilities, {}, &ReadCapability::blob_id);
   }

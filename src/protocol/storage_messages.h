@@ -74,6 +74,11 @@ struct ReadBlobRequest {
   uint32_t length = 0;
   uint64_t capability = 0;  // A user key needs the one in Chunk::capabilities, or gets kPermissionDenied.
   bool should_bypass_cache = false;
+  // ReadCapability::mask_token. It replaces `capability` and the expected values, and the reply has zeros for
+  // the bytes that the key may not see.
+  std::string mask_token;
+  // With `mask_token`: the target rebuilds the blob from the other units, or fails with kDataUnavailable.
+  bool should_rebuild = false;
 };
 
 // Deletes blobs. Unknown ids are ignored, so it is safe to retry. A deleted blob may reappear after a crash,

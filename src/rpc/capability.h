@@ -29,7 +29,11 @@ class CapabilityAuthority {
   // It proves to a shard that the holder has reached the file, and so may keep it open.
   uint64_t issue_reference_capability(const Identity& holder, InodeId inode_id) const;
 
+  // Returns `contents` in a form that only servers can read or create. Equal arguments give equal tokens.
+  std::string issue_token(const Identity& holder, std::string_view contents) const;
+
   // These return kPermissionDenied.
+  Result<std::string> open_token(const Identity& holder, std::string_view token) const;
   Status verify_read_capability(const Identity& holder, BlobId blob_id, uint64_t capability) const;
   Status verify_write_capability(const Identity& holder, BlobId blob_id, uint64_t capability) const;
 
@@ -43,9 +47,11 @@ class CapabilityAuthority {
     Cipher open_cipher;
     Cipher lookup_cipher;
     Cipher reference_cipher;
+    Secret token_key{};
   };
 
   void add_ciphers(uint32_t secret_generation, const Secret& secret);
+  const Ciphers& get_ciphers(const Identity& holder) const;
   uint64_t compute_mac(const Identity& holder, Cipher Ciphers::* cipher, uint64_t id) const;
 
   std::vector<Ciphers> ciphers_;

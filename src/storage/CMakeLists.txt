@@ -1,1 +1,1 @@
-ridge_add_library(storage ridge_cluster ridge_protocol ridge_runtime)
+ridge_add_library(storage ridge_cluster ridge_protocol ridge_runtime ridge_transfer)

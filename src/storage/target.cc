@@ -12,6 +12,7 @@
 #include "storage/deferral_budget.h"
 #include "storage/garbage_collector.h"
 #include "storage/log_positions.h"
+#include "storage/masked_reader.h"
 #include "storage/witness.h"
 
 namespace ridge {
@@ -163,6 +164,7 @@ class TargetService {
 
   Task<Result<ReadBlobReply>> read_blob(const Identity& caller, ReadBlobRequest request) {
     RIDGE_CO_TRY(authorize_io_class(caller, request.io_class));
+    if (!request.mask_token.empty()) co_return co_await masked_reader_.read_blob(caller, std::move(request));
     RIDGE_CO_TRY(capabilities_.verify_read_capability(caller, request.blob_id, request.capability));
     co_return co_await store_.read_blob(request);
   }
@@ -220,6 +222,7 @@ class TargetService {
   TimePoint next_space_check_time_ = TimePoint::min();
   ClusterConnection& connection_;
   CapabilityAuthority capabilities_;
+  storage::MaskedReader masked_reader_{store_, connection_, capabilities_};
   ReceiptAuthority receipts_;
   storage::GarbageCollector collector_;
   storage::DeferralBudget deferral_budget_;

@@ -52,7 +52,7 @@ Task<std::optional<std::vector<Bytes>>> verify_layer(SourceReader& reader, Mirro
     }
   }
   if (data_units.size() < layer.units.size()) co_return std::nullopt;
-  if (!layer.parity) co_return data_units;
+  if (!layer.parity || reader.is_masked(layer)) co_return data_units;
 
   // The data units match their write-time checksums, so any difference is the parity's fault.
   size_t index = data_units.size();
@@ -124,6 +124,12 @@ Task<Result<ByteChain>> ChunkReader::read_mirror(const Chunk& chunk, MirrorId mi
   Chunk mirror_chunk{.index = chunk.index, .copies = {copy == nullptr ? ChunkCopy() : *copy}};
   mirror_chunk.generation = mirror_chunk.copies.front().generation;
   SourceReader reader(connection_, monitor_, IoClass::kClient, chunk.capabilities);
+  if (mirror_chunk.generation != chunk.generation &&
+      std::ranges::any_of(mirror_chunk.copies.front().layers,
+                          std::bind_front(&SourceReader::is_masked, &reader))) {
+    co_return make_error(ErrorCode::kNotPermitted,
+                         "only the file's owner may read the earlier contents of mirror {}", mirror_id);
+  }
   Result<ByteChain> contents = co_await reader.read_ranges(mirror_chunk, {range});
   if (!contents) co_return describe_read_failure(contents.error(), chunk, range, "");
   co_return contents;

@@ -245,6 +245,7 @@ Task<Result<Bytes>> SourceReader::rebuild_from_stripe(const Layer& layer, size_t
   }
   std::ranges::stable_partition(source_indexes,
                                 [&](size_t index) { return is_healthy(get_unit(layer, index)); });
+  if (is_masked(layer)) co_return co_await delegate_rebuild(layer, unit_index, source_indexes);
 
   // A stripe has few spare units, so a client's late hedges cannot multiply the load, and need no budget.
   const bool is_client = io_class_ == IoClass::kClient;
@@ -272,6 +273,22 @@ Task<Result<Bytes>> SourceReader::rebuild_from_stripe(const Layer& layer, size_t
   co_return unit;
 }
 
+Task<Result<Bytes>> SourceReader::delegate_rebuild(const Layer& layer, size_t unit_index,
+                                                   std::span<const size_t> source_indexes) {
+  const uint64_t unit_size = get_unit_size(layer, unit_index);
+  ReadBlobRequest request = make_request(layer, unit_index, {0, unit_size});
+  request.should_rebuild = true;
+  const auto start_attempt = [&](size_t index) {
+    return send_request(connection_, monitor_, get_unit(layer, source_indexes[index]).target_id, request,
+                        unit_size);
+  };
+  // If as many targets fail as the layer has parity units, too few units are left.
+  RIDGE_CO_ASSIGN(auto results,
+                  co_await race_attempts<Bytes>(1, layer.parity->units.size(), 2 * kMaxRebuildHedgeDelay,
+                                                std::true_type(), start_attempt));
+  co_return std::move(**std::ranges::find_if(results, &std::optional<Bytes>::has_value));
+}
+
 Task<Result<Bytes>> SourceReader::read_whole_unit(const Layer& layer, size_t unit_index) {
   return read_unit(layer, unit_index, {0, get_unit_size(layer, unit_index)});
 }
@@ -294,7 +311,8 @@ ReadBlobRequest SourceReader::make_request(const Layer& layer, size_t unit_index
           .offset = static_cast<uint32_t>(range.begin),
           .length = static_cast<uint32_t>(range.size()),
           .capability = find_capability(capabilities_, blob.blob_id),
-          .should_bypass_cache = should_bypass_cache_};
+          .should_bypass_cache = should_bypass_cache_,
+          .mask_token = std::string(find_mask_token(capabilities_, layer))};
 }
 
 Task<Result<Bytes>> SourceReader::send_request(ClusterConnection& connection, TargetMonitor& monitor,
@@ -305,13 +323,14 @@ Task<Result<Bytes>> SourceReader::send_request(ClusterConnection& connection, Ta
   const TimePoint start_time = get_time();
   const Result<ReadBlobReply> reply = co_await connection.call_target(target_id, request);
   if (!reply) {
-    if (!is_blob_missing(reply) && !reply.has_error_code(ErrorCode::kPermissionDenied))
+    if (!is_blob_missing(reply) && !reply.has_error_code(ErrorCode::kPermissionDenied) &&
+        !reply.has_error_code(ErrorCode::kDataUnavailable))
       monitor.record_failure(target_id);
     co_return reply.error();
   }
   monitor.record_read(request.length, get_time() - start_time);
   const uint32_t expected_checksum =
-      request.length == blob_size ? request.expected_checksum : reply->checksum;
+      request.length == blob_size && request.mask_token.empty() ? request.expected_checksum : reply->checksum;
   uint32_t checksum = 0;
   co_await run_bulk_work(request.length, [&] { checksum = compute_checksum(reply->data); });
   if (reply->data.size() != request.length ||

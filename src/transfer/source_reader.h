@@ -46,6 +46,9 @@ class SourceReader {
   // reads from the least busy targets.
   Task<Result<Bytes>> rebuild_from_stripe(const Layer& layer, size_t unit_index);
 
+  // True if reads of the layer's units return zeros for all but the file's present bytes.
+  bool is_masked(const Layer& layer) const { return !find_mask_token(capabilities_, layer).empty(); }
+
   // The blobs whose targets answered that they have no intact copy.
   const std::vector<BlobId>& get_missing_blob_ids() const { return missing_blob_ids_; }
 
@@ -69,6 +72,9 @@ class SourceReader {
   // Like read_unit(), but shares the request and its result through `cache_`, if there is one.
   Task<Result<ByteChain>> read_data_unit(const Layer& layer, size_t unit_index, ByteRange range);
   Task<Result<Bytes>> read_rebuild_source(const Layer& layer, size_t unit_index);
+  // Lets the target of one of `source_indexes` rebuild a unit of a masked layer.
+  Task<Result<Bytes>> delegate_rebuild(const Layer& layer, size_t unit_index,
+                                       std::span<const size_t> source_indexes);
   // Returns the bytes that a rebuild of the data unit would add to the reads that have already started.
   uint64_t count_rebuild_bytes(const Layer& layer, size_t unit_index) const;
   ReadBlobRequest make_request(const Layer& layer, size_t unit_index, ByteRange range) const;

@@ -18,6 +18,17 @@ Policy merge_policy(const AttributeChange& change, const Policy& current_policy)
   return policy;
 }
 
+// The request's own client has saved its writes, and range leases cover the write(2) calls of other mounts.
+// Nothing tells when the library writes and mapped stores of another session were made.
+void record_new_readers(Shard& shard, SessionId session_id, Inode& inode) {
+  const bool may_have_unsynced_writes = std::ranges::any_of(
+      shard.get_opens().list_sessions(inode.id), [&](SessionId other_id) { return other_id != session_id; });
+  inode.disclosed_generation =
+      may_have_unsynced_writes && !RIDGE_IS_BUG_PLANTED("chmod-ignores-unsynced-writes")
+          ? UINT64_MAX
+          : std::max(inode.disclosed_generation, inode.contents.layout.data_generation);
+}
+
 // Returns the inode with all of the change but its size, which it removes from `request` if it does not
 // apply. Stores nothing.
 Result<Inode> load_changed_inode(Namespace& services, RequestContext& context,
@@ -41,6 +52,8 @@ Result<Inode> load_changed_inode(Namespace& services, RequestContext& context,
   RIDGE_TRY(check_open(services, context, inode, request.open));
   const DirectoryPermissions old_permissions = get_permissions(inode);
   RIDGE_TRY(apply_attribute_change(context.caller, request.change, context.now, inode));
+  if (may_add_readers(old_permissions, get_permissions(inode)))
+    record_new_readers(services.shard, context.session_id, inode);
   RIDGE_TRY(check_exclusive_lease(services.shard, inode.id));
   if (inode.directory && get_permissions(inode) != old_permissions &&
       !RIDGE_IS_BUG_PLANTED("chmod-keeps-ancestor-copies"))

@@ -7,7 +7,6 @@ import subprocess
 
 import pytest
 from harness import wait_until
-from known_issues import check_outcome, mark_known_issue
 
 
 def overwrite_by_mapping(path, other_path):
@@ -56,7 +55,6 @@ def test_unsaved_overwrite_precedes_a_chmod(cluster, overwrite, command):
     assert (path.read_bytes(), stat.S_IMODE(path.stat().st_mode)) == (b"SECRET", 0o600)
 
 
-@mark_known_issue("a chmod does not wait for the unsaved stores of another mount", is_deterministic=False)
 def test_store_of_another_mount_precedes_a_chmod(cluster):
     path, other_path = cluster.mount() / "file", cluster.mount() / "file"
     path.touch(mode=0o600)
@@ -67,7 +65,19 @@ def test_store_of_another_mount_precedes_a_chmod(cluster):
         mapping[:] = b"public"
         other_path.chmod(0o644)
     restore_after_loss(cluster, "/file")
-    check_outcome((path.read_bytes(), stat.S_IMODE(path.stat().st_mode)), (b"SECRET", 0o600))
+    assert (path.read_bytes(), stat.S_IMODE(path.stat().st_mode)) == (b"SECRET", 0o600)
+
+
+def test_split_before_the_sync_of_another_mounts_store(cluster):
+    path, other_path = cluster.mount() / "file", cluster.mount() / "file"
+    path.touch(mode=0o600)
+    path.write_bytes(b"SECRET")
+    cluster.wait_for_resync()
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 6) as mapping:
+        mapping[:] = b"public"
+        other_path.chmod(0o644)
+        cluster.run("mirror", "split", "--mirror-id", 2, "-f", "ridge:/old", "ridge:/file")
+    assert stat.S_IMODE(path.with_name("old").stat().st_mode) == 0o600
 
 
 @pytest.mark.parametrize("is_dismissed", [False, True])

@@ -14,6 +14,7 @@
 #include "protocol/change_log.h"
 #include "simulation/cluster/backup_check.h"
 #include "simulation/cluster/damaged_save_check.h"
+#include "simulation/cluster/earlier_contents_check.h"
 #include "simulation/cluster/final_checks.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/lost_grant_check.h"
@@ -69,6 +70,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
       co_await Client::connect({.connection = cluster.get_connection_options(), .unavailable_timeout = 0s}));
   if (draw_boolean(0.1)) co_await check_damaged_saves(cluster, *client, scenario);
   if (draw_boolean(0.03)) co_await check_user_redundancy(cluster, *client);
+  if (draw_boolean(0.1)) co_await check_earlier_contents(cluster, *client);
 
   FileWorkload files(scenario);
   const std::array others = {make_mirror_workload(scenario, files),

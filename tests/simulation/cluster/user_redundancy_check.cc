@@ -10,11 +10,6 @@ namespace {
 constexpr Policy kTwoMirrors{.data_mirror_count = 2};
 constexpr std::string_view kContents = "record";
 
-Task<Result<std::unique_ptr<Client>>> connect_user(SimulatedCluster& cluster, uint32_t user_id) {
-  const Identity identity{.key_id = user_id, .role = Role::kUser, .user_id = user_id, .group_ids = {user_id}};
-  return Client::connect({.connection = cluster.get_connection_options(identity), .uses_leases = false});
-}
-
 // Stores both copies of kContents, and keeps their grant open.
 struct Upload {
   Upload(Client& client, InodeId inode_id)
@@ -33,6 +28,12 @@ struct Upload {
 };
 
 }  // namespace
+
+Task<Result<std::unique_ptr<Client>>> connect_user(SimulatedCluster& cluster, uint32_t user_id) {
+  const Identity identity{
+      .key_id = uint64_t{1} << 32 | user_id, .role = Role::kUser, .user_id = user_id, .group_ids = {user_id}};
+  return Client::connect({.connection = cluster.get_connection_options(identity), .uses_leases = false});
+}
 
 Task<> check_user_redundancy(SimulatedCluster& cluster, Client& admin_client) {
   increment_counter("check: redundancy from user keys");

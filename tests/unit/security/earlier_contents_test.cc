@@ -1,5 +1,9 @@
 #include <fcntl.h>
+#include <fmt/ranges.h>
 
+#include <ranges>
+
+#include "base/checksum.h"
 #include "cluster/operator_command.h"
 #include "unit/security/security_fixture.h"
 
@@ -61,7 +65,7 @@ SIMULATION_TEST_F(EarlierContents, OnlyTheOwnerGetsTheBlobsAndChecksumsOfAStaleM
   EXPECT_EQ(contents.data.to_string(), kPublicText);
 }
 
-SIMULATION_TEST_F(EarlierContents, DISABLED_NewReaderCannotReadTheTruncatedBytesOfABlob) {
+SIMULATION_TEST_F(EarlierContents, NewReaderCannotReadTheTruncatedBytesOfABlob) {
   CO_ASSERT_OK(co_await start_with_paused_resync());
   CO_ASSERT_OK(co_await owner->set_attributes({}, private_id, {.size = 4}));
   CO_ASSERT_OK(co_await set_mode(0644));
@@ -71,6 +75,63 @@ SIMULATION_TEST_F(EarlierContents, DISABLED_NewReaderCannotReadTheTruncatedBytes
   const auto reply =
       co_await other_user->get_connection().call_target(blob.target_id, make_read_request(blob, capability));
   EXPECT_FALSE(reply && reply->data.to_string() == kPrivateText) << "a new reader got truncated bytes";
+  EXPECT_NE(blob.checksum, compute_checksum(kPrivateText));
+
+  ReadBlobRequest request = make_read_request(blob, 0);
+  const Chunk& chunk = layout.chunks.at(0);
+  request.mask_token = find_mask_token(chunk.capabilities, chunk.copies.at(0).layers.at(0));
+  CO_ASSERT_ASSIGN(const ReadBlobReply masked_reply,
+                   co_await other_user->get_connection().call_target(blob.target_id, request));
+  EXPECT_EQ(masked_reply.data.to_string(), "cont" + std::string(kPrivateText.size() - 4, '\0'));
+
+  CO_ASSERT_ASSIGN(const auto third_user, co_await connect_client(make_user_identity(1003)));
+  EXPECT_ERROR(co_await third_user->get_connection().call_target(blob.target_id, request),
+               ErrorCode::kPermissionDenied);
+  request.should_rebuild = true;
+  EXPECT_ERROR(co_await other_user->get_connection().call_target(blob.target_id, request),
+               ErrorCode::kInvalidArgument);
+  request.mask_token.back() ^= 1;
+  EXPECT_ERROR(co_await other_user->get_connection().call_target(blob.target_id, request),
+               ErrorCode::kPermissionDenied);
+}
+
+SIMULATION_TEST_F(EarlierContents, MaskedLayerIsVerifiedAndRebuiltFromParity) {
+  CO_ASSERT_OK(co_await start());
+  std::string text = fmt::to_string(fmt::join(std::views::iota(0, 20000), " "));
+  const Link link{kRootInode, "striped"};
+  CO_ASSERT_ASSIGN(const Attributes attributes,
+                   co_await owner->put_file({}, link, Bytes::copy_from(text),
+                                            {.mode = 0644, .policy = Policy{1, {2, 1}}}));
+  CO_ASSERT_ASSIGN(OpenFile file, co_await owner->open_file({}, link, O_RDWR));
+  CO_ASSERT_OK(co_await file.write(100, Bytes::copy_from(kPublicText)));
+  CO_ASSERT_OK(co_await file.close());
+  text.replace(100, kPublicText.size(), kPublicText);
+  CO_ASSERT_OK(co_await FileAdmin(owner->get_shard_caller(), {}).resync_mirrors(attributes.inode_id));
+  CO_ASSERT_ASSIGN(
+      const VerifyReport report,
+      co_await FileAdmin(other_user->get_shard_caller(), {}).verify_mirrors(attributes.inode_id));
+  EXPECT_TRUE(report.findings.empty());
+
+  private_id = attributes.inode_id;
+  CO_ASSERT_ASSIGN(const GetLayoutReply layout, co_await get_private_layout(*other_user));
+  const Chunk& chunk = layout.chunks.at(0);
+  const Layer& layer = chunk.copies.at(0).layers.at(0);
+  CO_ASSERT_TRUE(!find_mask_token(chunk.capabilities, layer).empty());
+  EXPECT_EQ(find_capability(chunk.capabilities, layer.parity->units.at(0).blob_id), 0);
+  cluster.get_host(get_server_name(*admin->get_connection().get_map(), layer.units.at(0).target_id)).kill();
+  CO_ASSERT_ASSIGN(const FileContents contents, co_await other_user->get_file({}, link));
+  EXPECT_EQ(contents.data.to_string(), text);
+}
+
+SIMULATION_TEST_F(EarlierContents, OnlyTheOwnerReadsAStaleMirror) {
+  CO_ASSERT_OK(co_await start_with_paused_resync());
+  CO_ASSERT_OK(co_await write_text(0, "X"));
+  CO_ASSERT_OK(co_await set_mode(0644));
+  const auto discard_data = [](ByteChain) -> Task<Status> { co_return {}; };
+  EXPECT_OK(co_await file_admin->read_mirror(private_id, MirrorId{2}, true, discard_data));
+  EXPECT_ERROR(co_await FileAdmin(other_user->get_shard_caller(), {})
+                   .read_mirror(private_id, MirrorId{2}, true, discard_data),
+               ErrorCode::kNotPermitted);
 }
 
 SIMULATION_TEST_F(EarlierContents, StaleMirrorServesItsUnchangedBytesToEveryReader) {

@@ -258,7 +258,8 @@ Status MirrorService::split_file(Transaction& transaction, Inode& inode, MirrorI
   FileEdit edit(state_, transaction, inode);
   RIDGE_TRY(edit.get_editor().check_mirror_split(mirror_id, unconfirmed_mirror_ids));
   RIDGE_RECORD_BRANCH("mirror split off");
-  new_inode.mode = get_mode_for_generation(inode, find_mirror(inode.contents.layout, mirror_id)->generation);
+  new_inode.mode = get_mode_for_generation(inode, find_mirror(inode.contents.layout, mirror_id)->generation,
+                                           state_.shard.get_opens().is_open(inode.id));
   new_inode.user_id = inode.user_id;
   new_inode.group_id = inode.group_id;
   new_inode.access_time = inode.access_time;

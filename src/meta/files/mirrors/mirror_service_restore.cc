@@ -140,7 +140,8 @@ Result<EmptyReply> MirrorService::restore_snapshot(RequestContext& context, cons
   RIDGE_TRY(edit.get_editor().restore_retained_snapshot(is_large, request.is_dry_run));
   if (request.is_dry_run) return EmptyReply();
   ++restore_count_;
-  inode.mode = get_mode_for_generation(inode, snapshot->generation);
+  inode.mode =
+      get_mode_for_generation(inode, snapshot->generation, state_.shard.get_opens().is_open(inode.id));
   record_content_change(context.caller, context.now, inode);
   edit.finish_and_store();
   return EmptyReply();
