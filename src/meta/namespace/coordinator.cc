@@ -71,6 +71,7 @@ Task<Result<std::string>> Coordinator::run(const Identity& identity, const Reque
   for (Backoff backoff(200us, 100ms);; co_await backoff.wait()) {
     Plan plan{.caller = make_caller(identity, header.credentials)};
     Attempt attempt;
+    const uint64_t abort_count = abort_count_;
     Status preparation = Error{ErrorCode::kBusy, {}};
     if (!services_.shard.has_stored_result(header)) {
       preparation = co_await planner(plan);
@@ -78,6 +79,8 @@ Task<Result<std::string>> Coordinator::run(const Identity& identity, const Reque
     }
     bool has_conflict = false;
     const auto run_decision = [&](RequestContext& context) {
+      if (abort_count != abort_count_)
+        preparation = Error{ErrorCode::kConflict, "a metadata shard was overridden during the operation"};
       Result<std::string> result = decide_attempt(context, attempt, plan, preparation, decide);
       has_conflict = result.has_error_code(ErrorCode::kConflict);
       if (has_conflict || is_unanswered(preparation))

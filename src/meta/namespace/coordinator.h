@@ -69,6 +69,9 @@ class Coordinator {
   void record_decision(Transaction& transaction, Attempt& attempt);
   void finish(Attempt attempt);
 
+  // No attempt of run() that has begun can commit. An override may have discarded one of its preparations.
+  void abort_undecided_attempts() { ++abort_count_; }
+
   Task<Result<GetOutcomeReply>> handle_get_outcome(const Identity& identity, GetOutcomeRequest request);
 
  private:
@@ -85,6 +88,7 @@ class Coordinator {
 
   Namespace& services_;
   uint64_t last_sequence_ = 0;
+  uint64_t abort_count_ = 0;
   absl::btree_set<TransactionId> undecided_ids_;
   absl::flat_hash_map<std::string, std::shared_ptr<bool>> change_flags_by_entry_key_;
   size_t change_flag_limit_ = 0;  // The count at which the flags of ended attempts are erased.

@@ -17,9 +17,11 @@ constexpr Duration kRequestRepairTimeout = 3s;
 
 }  // namespace
 
-EntryRepairer::EntryRepairer(Shard& shard, Partitioner& partitioner, Participant& participant,
-                             InodeLifetime& lifetime, AncestorCopies& ancestor_copies)
+EntryRepairer::EntryRepairer(Shard& shard, Coordinator& coordinator, Partitioner& partitioner,
+                             Participant& participant, InodeLifetime& lifetime,
+                             AncestorCopies& ancestor_copies)
     : shard_(shard),
+      coordinator_(coordinator),
       partitioner_(partitioner),
       participant_(participant),
       lifetime_(lifetime),
@@ -30,13 +32,7 @@ EntryRepairer::EntryRepairer(Shard& shard, Partitioner& partitioner, Participant
     is_overridden = transaction->get(make_key(KeyPrefix::kUnresolvedOverride)).has_value();
     is_scan_pending_ = transaction->get(make_key(KeyPrefix::kPendingEntryScan)).has_value();
   }
-  if (is_overridden) {
-    for (uint32_t number = 1; number <= shard_.get_map().get_shard_count(); ++number) {
-      if (ShardId{number} != shard_.get_id()) unnotified_shard_ids_.insert(ShardId{number});
-    }
-    update_admission_status();
-    tasks_.spawn(resolve_override());
-  }
+  if (is_overridden) tasks_.spawn(resolve_override());
   if (is_scan_pending_) tasks_.spawn(run_scans());
 }
 
@@ -49,8 +45,8 @@ EntryRecord EntryRepairer::load_entry(const Link& link) {
       .value_or(EntryRecord{});
 }
 
-void EntryRepairer::update_admission_status() {
-  if (unnotified_shard_ids_.empty()) return shard_.set_admission_status({});
+void EntryRepairer::refuse_requests() {
+  if (unnotified_shard_ids_.empty()) return;
   shard_.set_admission_status(
       make_error(ErrorCode::kBusy,
                  "metadata shard {} was overridden and waits for shard {}; start or override its replicas",
@@ -58,20 +54,33 @@ void EntryRepairer::update_admission_status() {
 }
 
 Task<> EntryRepairer::resolve_override() {
-  const std::vector shard_ids(unnotified_shard_ids_.begin(), unnotified_shard_ids_.end());
-  TaskGroup notifications;
-  for (const ShardId shard_id : shard_ids) notifications.spawn(start_remote_scan(shard_id));
-  co_await notifications.join();
+  std::vector<ShardId> shard_ids;
+  for (uint32_t number = 1; number <= shard_.get_map().get_shard_count(); ++number) {
+    if (ShardId{number} != shard_.get_id()) shard_ids.push_back(ShardId{number});
+  }
+  // Until a coordinator is notified, it can commit with a preparation that the override has discarded, and so
+  // add an entry to a shard whose scan has passed. The second round starts the scans again.
+  co_await start_remote_scans(shard_ids);
+  co_await start_remote_scans(shard_ids);
+  shard_.set_admission_status({});
   for (const ShardId shard_id : shard_ids) co_await wait_for_remote_scan(shard_id);
   BackgroundTransaction(shard_.get_leadership())->erase(make_key(KeyPrefix::kUnresolvedOverride));
   lifetime_.confirm_links();
+}
+
+Task<> EntryRepairer::start_remote_scans(std::vector<ShardId> shard_ids) {
+  unnotified_shard_ids_.insert(shard_ids.begin(), shard_ids.end());
+  refuse_requests();
+  TaskGroup notifications;
+  for (const ShardId shard_id : shard_ids) notifications.spawn(start_remote_scan(shard_id));
+  co_await notifications.join();
 }
 
 Task<> EntryRepairer::start_remote_scan(ShardId shard_id) {
   while (!co_await shard_.get_connection().call_shard(shard_id, StartEntryRepairRequest{}))
     co_await sleep_for(100ms);
   unnotified_shard_ids_.erase(shard_id);
-  update_admission_status();
+  refuse_requests();
 }
 
 Task<> EntryRepairer::wait_for_remote_scan(ShardId shard_id) {
@@ -92,6 +101,7 @@ Task<Result<GetEntryRepairStateReply>> EntryRepairer::handle_get_state(
 Task<Result<EmptyReply>> EntryRepairer::handle_start_repair(const Identity& /*identity*/,
                                                             StartEntryRepairRequest /*request*/) {
   ++request_count_;
+  coordinator_.abort_undecided_attempts();
   // The overridden shard may have lost its watchers.
   ancestor_copies_.drop_all_copies();
   if (!std::exchange(is_scan_pending_, true)) tasks_.spawn(run_scans());

@@ -20,8 +20,8 @@ namespace ridge {
 class EntryRepairer {
  public:
   // Resumes the work of earlier terms. Construct it outside any transaction.
-  EntryRepairer(Shard& shard, Partitioner& partitioner, Participant& participant, InodeLifetime& lifetime,
-                AncestorCopies& ancestor_copies);
+  EntryRepairer(Shard& shard, Coordinator& coordinator, Partitioner& partitioner, Participant& participant,
+                InodeLifetime& lifetime, AncestorCopies& ancestor_copies);
 
   Task<Result<EmptyReply>> handle_start_repair(const Identity& identity, StartEntryRepairRequest request);
   Task<Result<GetEntryRepairStateReply>> handle_get_state(const Identity& identity,
@@ -39,9 +39,10 @@ class EntryRepairer {
   bool is_remote(EntryRecord entry) const;
   EntryRecord load_entry(const Link& link);
   Task<> resolve_override();
+  Task<> start_remote_scans(std::vector<ShardId> shard_ids);
   Task<> start_remote_scan(ShardId shard_id);
   Task<> wait_for_remote_scan(ShardId shard_id);
-  void update_admission_status();
+  void refuse_requests();
   Task<> run_scans();
   // Continues after an error, and returns the last one.
   Task<Status> repair_all_partitions();
@@ -56,6 +57,7 @@ class EntryRepairer {
   Task<Status> request_repair(LostLink entry);
 
   Shard& shard_;
+  Coordinator& coordinator_;
   Partitioner& partitioner_;
   Participant& participant_;
   InodeLifetime& lifetime_;

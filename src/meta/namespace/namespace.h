@@ -48,7 +48,7 @@ struct Namespace final : InodeCreator {
   Coordinator coordinator;
   Partitioner partitioner;
   Participant participant;
-  EntryRepairer entry_repairer{shard, partitioner, participant, lifetime, ancestor_copies};
+  EntryRepairer entry_repairer{shard, coordinator, partitioner, participant, lifetime, ancestor_copies};
 };
 
 }  // namespace ridge

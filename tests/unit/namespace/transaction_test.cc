@@ -1,6 +1,7 @@
 // Cross-shard transactions. Most tests act as the coordinator, and send its requests themselves.
 
 #include "meta/namespace/peer_messages.h"
+#include "support/restored_cluster.h"
 #include "unit/namespace/fixture.h"
 
 namespace ridge {
@@ -152,6 +153,40 @@ SIMULATION_TEST_F(Transactions, RefusedRenameWaitsForTheRecallOfItsDestination) 
       co_await names->rename(kRoot, {source_id, "file"}, {destination_id, "new"}, RenameMode::kNoReplace),
       ErrorCode::kAlreadyExists);
   EXPECT_GE(get_time(), request_time + reply.lease->validity_period);
+}
+
+SIMULATION_TEST_F(Transactions, PreparationThatAnOverrideHasDiscardedIsNotCommitted) {
+  CO_ASSERT_OK(co_await start_with_peer());
+  const InodeId file_id = co_await create_file(co_await create_directory_on(ShardId{4}), "file", 0666);
+  const InodeId parent_id = co_await create_directory_on(ShardId{3});
+  InodeId directory_id{};
+  for (int index = 0; directory_id == InodeId{} || get_shard_id(directory_id) != ShardId{2}; ++index)
+    directory_id = co_await create_directory(parent_id, std::to_string(index), 0777);
+  const auto user =
+      co_await connect_client({.key_id = 7, .role = Role::kUser, .user_id = 7, .group_ids = {7}});
+  co_await sleep_for(2s);
+  get_simulator().get_network().isolate("meta-2");
+  co_await sleep_for(5s);
+
+  // The coordinator checks the ancestors between the preparation and the decision, and waits for this lock.
+  const PrepareRequest lock{.transaction_id = {ShardId{kTestShardCount + 1}, 1, 1},
+                            .changes = {.directory_updates = {{parent_id}}}};
+  CO_ASSERT_OK(co_await peer->connection->call_shard(ShardId{3}, lock));
+  std::optional<Result<InodeReply>> link_result;
+  TaskGroup link;
+  link.spawn(store_result(user->names.link({}, file_id, directory_id, "link"), link_result));
+  co_await sleep_for(1s);
+  get_simulator().get_network().heal();
+  for (const char* name : {"meta-0", "meta-1"}) get_simulator().get_network().block(name, "meta-2");
+  CO_ASSERT_OK(co_await force_sole_voter(*cluster, "meta-2", ShardId{4}));
+  get_simulator().get_network().heal();
+  co_await sleep_for(20s);
+  CO_ASSERT_FALSE(link_result.has_value());
+  CO_ASSERT_OK(co_await peer->connection->call_shard(ShardId{3}, FinishRequest{lock.transaction_id}));
+  co_await link.join();
+  EXPECT_OK(*link_result);
+  co_await sleep_for(20s);
+  EXPECT_EQ((co_await read_attributes(file_id)).link_count, 2);
 }
 
 SIMULATION_TEST_F(Transactions, CheckerReportsHalfAppliedOperations) {
