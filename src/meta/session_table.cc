@@ -232,6 +232,16 @@ void SessionTable::store_result(Session& session, const RequestHeader& header,
   mark_changed(session);
 }
 
+void SessionTable::refuse_abandoned_requests(Session& session, const RequestHeader& header) {
+  for (const uint64_t sequence : header.abandoned_sequences) {
+    if (sequence <= session.acknowledged_sequence || sequence >= header.sequence ||
+        session.results.contains(sequence))
+      continue;
+    const RequestHeader abandoned{.sequence = sequence, .issue_time_s = header.issue_time_s};
+    store_result(session, abandoned, Error{ErrorCode::kSessionExpired, "the client abandoned the request"});
+  }
+}
+
 bool SessionTable::has_stored_result(Transaction& transaction, const RequestHeader& header) {
   if (const Session* session = find_active(header.session_id)) {
     return header.sequence <= session->acknowledged_sequence || session->results.contains(header.sequence);

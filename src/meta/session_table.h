@@ -64,6 +64,8 @@ class SessionTable {
   // run.
   std::optional<Result<std::string>> find_result(Session& session, const RequestHeader& header);
   void store_result(Session& session, const RequestHeader& header, const Result<std::string>& result);
+  // Stores a refusal for each of `header.abandoned_sequences` that has no result.
+  void refuse_abandoned_requests(Session& session, const RequestHeader& header);
   bool has_stored_result(Transaction& transaction, const RequestHeader& header);
 
   Status close(Transaction& transaction, const Caller& caller, const RequestHeader& header);

@@ -74,6 +74,7 @@ Result<std::string> Shard::execute_mutation(RequestContext& context, const Reque
     return std::move(*stored);
   }
   is_replay = false;
+  sessions_->refuse_abandoned_requests(*session, header);
   const auto is_lost = [this](const SessionFence& fence) {
     return fence.shard_id == id_ && !lock_holders_->check_fence(fence) &&
            !RIDGE_IS_BUG_PLANTED("no-lock-fence");

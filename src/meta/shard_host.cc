@@ -28,6 +28,7 @@ class ShardService final : public LeaderService {
     namespace_.add_handlers(service_);
     service_.add_handler(&shard_.get_audit_log(), &AuditLog::read_page);
     service_.add_handler(this, &ShardService::handle_close_session);
+    service_.add_handler(this, &ShardService::handle_abandon_mutations);
     service_.add_handler(this, &ShardService::handle_get_incarnation);
     service_.add_handler(this, &ShardService::handle_report_close);
     service_.add_handler(this, &ShardService::handle_get_minimum_issue_time);
@@ -74,6 +75,12 @@ class ShardService final : public LeaderService {
       return EmptyReply{};
     };
     co_return co_await shard_.run_read<EmptyReply>(identity, request.header, InodeId{}, close_session);
+  }
+
+  Task<Result<EmptyReply>> handle_abandon_mutations(const Identity& identity,
+                                                    AbandonMutationsRequest request) {
+    co_return co_await shard_.run_mutation<EmptyReply>(identity, request.header, InodeId{},
+                                                       [](RequestContext&) { return EmptyReply{}; });
   }
 
   Task<Result<EmptyReply>> handle_report_close(const Identity& identity, ReportCloseRequest request) {

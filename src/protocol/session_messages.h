@@ -153,6 +153,9 @@ struct RequestHeader {
   uint64_t lookup_capability = 0;
   // They concern any files of the shard, and take effect even if the request fails.
   std::vector<RangeRelease> range_releases;
+  // Earlier mutations above `acknowledged_sequence` whose replies the client no longer waits for. None of
+  // them takes effect after this one.
+  std::vector<uint64_t> abandoned_sequences;
 };
 
 // Returns the present value for RequestHeader::issue_time_s.
@@ -222,6 +225,15 @@ struct ReportCloseRequest {
   RequestHeader header;
   InodeId inode_id{};
   uint64_t close_report_count = 0;  // Of the session, including this one.
+};
+
+// A mutation that only applies the `acknowledged_sequence` and `abandoned_sequences` of its header durably.
+struct AbandonMutationsRequest {
+  static constexpr MethodId kMethod = 409;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
 };
 
 struct GetIncarnationReply {

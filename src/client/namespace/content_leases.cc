@@ -60,7 +60,7 @@ void ContentLeases::remove_file(InodeId inode_id, bool is_writable) {
 }
 
 Task<> ContentLeases::remove_writable_file(InodeId inode_id) {
-  co_await cache_.flush_leased_writes(inode_id);
+  co_await range_leases_.finish_leased_writes(inode_id);
   range_leases_.remove_file(inode_id);
   remove_file(inode_id);
 }

@@ -171,6 +171,11 @@ Task<Status> RangeLeases::modify_bytes(InodeId inode_id, OpenFile& handle, ByteR
   co_return co_await handle.write(range.begin, std::move(*new_bytes), WriteSource::kLeasedMapping);
 }
 
+Task<> RangeLeases::finish_leased_writes(InodeId inode_id) {
+  co_await buffers_.flush_leased_writes(inode_id);
+  co_await caller_.wait_for_abandoned_commits(get_shard_id(inode_id));
+}
+
 void RangeLeases::invalidate_leases(InodeId inode_id) {
   if (const std::shared_ptr<File> file = find_file(inode_id)) file->invalidate_leases();
 }
@@ -183,8 +188,7 @@ Task<> RangeLeases::handle_recall(InodeId inode_id) {
   } else {
     invalidate_leases(inode_id);
   }
-  if (!RIDGE_IS_BUG_PLANTED("range-recall-answered-before-flush"))
-    co_await buffers_.flush_leased_writes(inode_id);
+  if (!RIDGE_IS_BUG_PLANTED("range-recall-answered-before-flush")) co_await finish_leased_writes(inode_id);
 }
 
 Task<Status> RangeLeases::reclaim_file(InodeId inode_id) {
@@ -192,7 +196,7 @@ Task<Status> RangeLeases::reclaim_file(InodeId inode_id) {
   if (!file) co_return {};
   RIDGE_CO_ASSIGN(const LeaseRangeReply reply,
                   co_await send_request(inode_id, *file, RangeLeaseAction::kReclaim, kWholeFile));
-  if (reply.incarnation == 0) co_await buffers_.flush_leased_writes(inode_id);
+  if (reply.incarnation == 0) co_await finish_leased_writes(inode_id);
   co_return {};
 }
 

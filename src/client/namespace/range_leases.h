@@ -39,7 +39,7 @@ class RangeLeases {
   // For each writable handle. A deferred create leases its file itself. `lease` is that of the handle, unless
   // kAllFiles was recalled since its open began.
   void add_file(InodeId inode_id, bool is_create_deferred, OpenLease lease);
-  // The handle's leased writes have been flushed.
+  // Call finish_leased_writes() first.
   void remove_file(InodeId inode_id);
   // Call it at the open. The only writer of a file then needs no request for its writes. It sends nothing if
   // the open's lease is still valid.
@@ -63,6 +63,8 @@ class RangeLeases {
   Task<Status> modify_bytes(InodeId inode_id, OpenFile& handle, ByteRange range,
                             std::function<std::optional<ByteChain>(const ByteChain&)> modify);
 
+  // Returns once no write that was buffered under a lease can still take effect.
+  Task<> finish_leased_writes(InodeId inode_id);
   // The next call on the file then asks the shard.
   void invalidate_leases(InodeId inode_id);
   // Returns once the recall may be answered.

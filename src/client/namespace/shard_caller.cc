@@ -16,6 +16,7 @@ constexpr Duration kCloseReportTimeout = 200ms;
 constexpr size_t kMaxUnreportedCloseCount = 1024;
 // Far below the session timeout, which a confirmation restarts.
 constexpr Duration kFenceCacheTime = 1s;
+constexpr Duration kAbandonRetryDelay = 100ms;
 constexpr Duration kMinKeepAliveInterval = 50ms;
 // A client that stops with an unsent release delays other writers of the file until its session expires.
 constexpr Duration kMaxReleaseDelay = 5ms;
@@ -37,10 +38,15 @@ ShardCaller::PendingMutation::PendingMutation(ShardSession& session)
 
 ShardCaller::PendingMutation::~PendingMutation() {
   session_.is_finished[sequence_ - session_.acknowledged_sequence - 1] = true;
-  if (!session_.is_finished.front()) return;
+  if (!session_.is_finished.front()) {
+    if (!is_answered_) session_.abandoned_sequences.insert(sequence_);
+    return;
+  }
   for (; !session_.is_finished.empty() && session_.is_finished.front(); session_.is_finished.pop_front()) {
     ++session_.acknowledged_sequence;
   }
+  auto& abandoned = session_.abandoned_sequences;
+  abandoned.erase(abandoned.begin(), abandoned.upper_bound(session_.acknowledged_sequence));
   session_.window_advanced.notify_all();
 }
 
@@ -60,8 +66,35 @@ void ShardCaller::fill_header(const ShardSession& session, uint64_t sequence, Re
   header.session_id = session_id_;
   header.sequence = sequence;
   header.acknowledged_sequence = session.acknowledged_sequence;
+  header.abandoned_sequences.assign(session.abandoned_sequences.begin(), session.abandoned_sequences.end());
   header.issue_time_s =
       std::max({get_wall_time_s(), connection_.get_root_wall_time_s(), session.minimum_issue_time_s});
+}
+
+void ShardCaller::abandon_commit(ShardId shard_id) {
+  ShardSession& session = get_shard_session(shard_id);
+  if (session.abandoned_commit_count++ == session.fenced_commit_count)
+    tasks_.spawn(fence_abandoned_commits(shard_id));
+}
+
+Task<> ShardCaller::fence_abandoned_commits(ShardId shard_id) {
+  ShardSession& session = get_shard_session(shard_id);
+  while (session.fenced_commit_count < session.abandoned_commit_count) {
+    const uint64_t commit_count = session.abandoned_commit_count;
+    AbandonMutationsRequest request;
+    if (co_await attempt_mutation(shard_id, request, /*is_fenced=*/false)) {
+      session.fenced_commit_count = commit_count;
+      session.commits_fenced.notify_all();
+    } else {
+      co_await sleep_for(kAbandonRetryDelay);
+    }
+  }
+}
+
+Task<> ShardCaller::wait_for_abandoned_commits(ShardId shard_id) {
+  ShardSession& session = get_shard_session(shard_id);
+  for (const uint64_t count = session.abandoned_commit_count; session.fenced_commit_count < count;)
+    co_await session.commits_fenced.wait();
 }
 
 void ShardCaller::record_capabilities(const InodeReply& reply) {
@@ -213,6 +246,8 @@ SessionReport ShardCaller::make_report(ShardId shard_id, ShardSession& session) 
     session.reported_orphan_count = session.received_orphan_count;
   }
   SessionReport report{shard_id, session.acknowledged_sequence, session.complete_until};
+  // The end of an open ends its range leases.
+  if (session.fenced_commit_count < session.abandoned_commit_count) report.complete_until = {};
   for (auto open = open_reference_counts_.lower_bound(make_inode_id(shard_id, 0));
        open != open_reference_counts_.end() && get_shard_id(open->first) == shard_id; ++open) {
     report.open_inode_ids.push_back(open->first);

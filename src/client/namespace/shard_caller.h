@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <deque>
 #include <set>
@@ -100,6 +101,10 @@ class ShardCaller {
   // lost, the leases end with a recall, or with the file's entry in the shard's OpenTable.
   void queue_range_release(RangeRelease release);
 
+  // A commit under a range lease that has failed with an unknown outcome may still be in flight. This returns
+  // once the shard refuses all such commits. Call it before a range lease ends.
+  Task<> wait_for_abandoned_commits(ShardId shard_id);
+
   // Returns the number of calls of each method. Keep-alives, renewals and polls are not counted.
   const absl::btree_map<MethodId, uint64_t>& get_request_counts() const { return request_counts_; }
 
@@ -113,7 +118,12 @@ class ShardCaller {
     bool is_window_full() const { return is_finished.size() + 1 >= kSequenceWindow; }
 
     uint64_t acknowledged_sequence = 0;
-    std::deque<bool> is_finished;  // For each later sequence number that was issued.
+    std::deque<bool> is_finished;                   // For each later sequence number that was issued.
+    absl::btree_set<uint64_t> abandoned_sequences;  // For the RequestHeader.
+    // The commits of wait_for_abandoned_commits(), and those of them that can no longer take effect.
+    uint64_t abandoned_commit_count = 0;
+    uint64_t fenced_commit_count = 0;
+    Condition commits_fenced;
     uint64_t minimum_issue_time_s = 0;
     Condition window_advanced;
     Condition mutation_started;
@@ -156,10 +166,13 @@ class ShardCaller {
     PendingMutation(const PendingMutation&) = delete;
     ~PendingMutation();
     uint64_t get_sequence() const { return sequence_; }
+    // Without this call the mutation counts as abandoned.
+    void mark_as_answered() { is_answered_ = true; }
 
    private:
     ShardSession& session_;
     uint64_t sequence_;
+    bool is_answered_ = false;
   };
 
   struct PendingReleases {
@@ -187,12 +200,22 @@ class ShardCaller {
     ShardSession& session = get_shard_session(shard_id);
     while (session.is_window_full()) co_await session.window_advanced.wait();
     session.mutation_started.notify_all();
-    const PendingMutation pending(session);
-    fill_header(session, pending.get_sequence(), request.header);
+    std::optional<PendingMutation> pending(std::in_place, session);
+    fill_header(session, pending->get_sequence(), request.header);
     prepare_request(shard_id, request);
     auto reply = co_await connection_.call_shard(shard_id, request);
     if constexpr (requires { reply->is_pending; }) {
       while (reply && reply->is_pending) reply = co_await connection_.call_shard(shard_id, request);
+    }
+    const bool is_answered = reply || !is_shard_outage(reply.error().code);
+    if (is_answered) pending->mark_as_answered();
+    pending.reset();
+    if (reply) {
+      for (const uint64_t sequence : request.header.abandoned_sequences)
+        session.abandoned_sequences.erase(sequence);
+    }
+    if constexpr (requires { request.lease_incarnation; }) {
+      if (!is_answered && request.lease_incarnation != 0) abandon_commit(shard_id);
     }
     if constexpr (requires { reply->attributes; }) {
       if (reply) record_orphan_change(reply->attributes);
@@ -201,6 +224,8 @@ class ShardCaller {
     co_return reply;
   }
 
+  void abandon_commit(ShardId shard_id);
+  Task<> fence_abandoned_commits(ShardId shard_id);
   std::vector<RangeRelease> take_range_releases(ShardId shard_id);
   Task<> send_overdue_releases();
   Task<> send_releases(ShardId shard_id);

@@ -96,6 +96,26 @@ class RangeLeasing : public ClientFixture {
     co_await write_random_bytes(mount);
   }
 
+  // The commit is held on its way to `leader_name` until it has timed out. Later requests use a relay.
+  Task<> run_mount_with_held_commit(std::string leader_name, Duration delay) {
+    ClientOptions options{.connection = cluster.get_connection_options()};
+    options.connection.shard_timeout = 1s;
+    CO_ASSERT_ASSIGN(auto new_client, co_await Client::connect(std::move(options)));
+    Mount mount(*new_client);
+    CO_ASSERT_OK(co_await mount.open_file(in_root("file")));
+    CO_ASSERT_OK(co_await mount.write_bytes(0, "first"));
+    CO_ASSERT_OK(co_await mount.file->sync());
+    co_await sleep_for(delay);
+    CO_ASSERT_OK(co_await mount.write_bytes(0, "stale"));
+    get_simulator().get_network().block("writer", leader_name);
+    EXPECT_ERROR(co_await mount.file->sync(), ErrorCode::kTimeout);
+    step_finished.notify_all();
+    co_await step_finished.wait();
+    std::ignore = co_await mount.close_file();
+    std::ignore = co_await new_client->close();
+  }
+
+  Condition step_finished;
   Event other_writes_finished;
   std::shared_ptr<SimulatedProcess> paused_process;
   Link paused_link = in_root("file");
@@ -134,6 +154,23 @@ SIMULATION_TEST_F(RangeLeasing, NewLeaderRecallsTheLeaseOfAnOnlyWriter) {
   CO_ASSERT_OK(co_await mounts.back().write_bytes(2, "data"));
   CO_ASSERT_OK(co_await mounts.back().close_file());
   EXPECT_TRUE(has_bytes(co_await mounts.front().read_bytes({0, 6}), "fidata"));
+}
+
+SIMULATION_TEST_F(RangeLeasing, CommitThatTimedOutIsRefusedAfterTheAnswerToARecall) {
+  CO_ASSERT_OK(co_await start_mounts(0));
+  // A keep-alive between the timeout and the commit's arrival also makes the shard refuse it.
+  for (Duration delay = 0s; delay < kKeepAliveInterval; delay += kKeepAliveInterval / 6) {
+    CO_ASSERT_ASSIGN(const std::string leader_name, co_await cluster.find_leader_name(shard_id));
+    const auto process = cluster.get_host("writer").start_process(
+        std::bind_front(&RangeLeasing::run_mount_with_held_commit, this, leader_name, delay));
+    co_await step_finished.wait();
+    CO_ASSERT_OK(co_await client->put_file({}, in_root("file"), to_chain("newer")));
+    simulator.get_network().heal();
+    co_await sleep_for(1s);
+    EXPECT_TRUE(has_bytes(co_await get_contents(), "newer"));
+    step_finished.notify_all();
+    co_await process->wait_for_exit();
+  }
 }
 
 SIMULATION_TEST_F(RangeLeasing, DisjointWritesStayBuffered) {

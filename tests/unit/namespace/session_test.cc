@@ -65,6 +65,16 @@ SIMULATION_TEST_F(Sessions, DuplicateOfAFailedOrAcknowledgedRequestDoesNotRun) {
   EXPECT_EQ(co_await find_inode_id(kRootInode, request.name), InodeId{});
 }
 
+SIMULATION_TEST_F(Sessions, AbandonedRequestDoesNotRunAfterALaterOne) {
+  CO_ASSERT_OK(co_await start());
+  CreateRequest later_request = make_request(3);
+  later_request.header.abandoned_sequences = {2};
+  CO_ASSERT_OK(co_await send_request(later_request));
+  co_await fail_over(kShard);
+  EXPECT_ERROR(co_await send_request(make_request(2)), ErrorCode::kSessionExpired);
+  EXPECT_OK(co_await send_request(make_request(1)));
+}
+
 SIMULATION_TEST_F(Sessions, RetryIsRefusedOnceTheRecordIsPurged) {
   CO_ASSERT_OK(co_await start({.session_timeout = 10s, .session_retention = 20s}));
   const CreateRequest request = make_request(1);

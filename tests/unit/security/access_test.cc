@@ -261,6 +261,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                CloseSessionRequest::kMethod,
                                                ReportCloseRequest::kMethod,
                                                GetMinimumIssueTimeRequest::kMethod,
+                                               AbandonMutationsRequest::kMethod,
                                                LookupRequest::kMethod,
                                                GetInodeRequest::kMethod,
                                                GetPartitionTimesRequest::kMethod,

@@ -93,6 +93,7 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<AnnounceCloseRequest>,
                                 &RequestFuzzer::send_to_shard<ConfirmLocksRequest>,
                                 &RequestFuzzer::send_to_shard<GetIncarnationRequest>,
+                                &RequestFuzzer::send_to_shard<AbandonMutationsRequest>,
                                 &RequestFuzzer::send_to_shard<ConfirmFenceRequest>,
                                 &RequestFuzzer::send_to_shard<ListLockHoldersRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForFileRequest>,
