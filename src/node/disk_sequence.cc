@@ -21,6 +21,10 @@ constexpr Duration kUpdateInterval = 1s;
 // The answer of a slow voter is better evidence than that of the witnesses. A client's call fails after 60 s.
 constexpr Duration kSilentVoterTimeout = 30s;
 constexpr Duration kWarningInterval = 10s;
+constexpr Duration kWriteTimeout = 5s;
+constexpr size_t kMaxFormerWitnessCount = 4 * kWitnessCount;
+// A witness stores a sequence about a second after its reply.
+constexpr uint32_t kFormerWitnessReplyCount = 5;
 constexpr CallOptions kCallOptions{.timeout = 2s};
 
 }  // namespace
@@ -101,7 +105,7 @@ Task<Status> DiskSequence::confirm_logs(std::vector<SavedLog> saved_logs) {
   std::vector<Task<Result<Reply>>> calls;
   calls.reserve(record_.witnesses.size());
   for (const WitnessAddress& witness : record_.witnesses)
-    calls.push_back(call_witness(witness, make_request()));
+    calls.push_back(call_witness(witness, make_request(record_.sequence)));
   std::vector<std::string> silent_addresses;
   absl::btree_map<ShardId, uint64_t> incarnations;
   const std::vector<Result<Reply>> replies = co_await when_all(std::move(calls));
@@ -136,7 +140,9 @@ Task<> DiskSequence::run_updates() {
   bool has_failed = false;
   for (TimePoint update_time = get_time();; co_await sleep_for(kPollInterval)) {
     Record record{std::max(record_.sequence, witnessed_sequence_) + 1, get_witnesses()};
-    if (record.witnesses.empty() && record_.witnesses.empty()) continue;
+    record.former_witnesses = list_former_witnesses(record.witnesses);
+    if (record.witnesses.empty() && record.former_witnesses.empty() && record_.former_witnesses.empty())
+      continue;
     for (const LogStatus& log : host_.list_logs()) {
       if (log.is_current) record.current_logs.push_back({log.shard_id, log.committed_index});
     }
@@ -146,7 +152,10 @@ Task<> DiskSequence::run_updates() {
     if (get_time() < update_time && (has_failed || !is_urgent)) continue;
     update_time = get_time() + kUpdateInterval;
     const Status status = co_await advance_sequence(std::move(record));
-    if (!status && !has_failed) spdlog::warn("cannot write {} now: {}", path_, status.error().message);
+    if (!status && !has_failed) {
+      spdlog::warn("cannot write {} now, so the witnesses take this disk for old: {}", path_,
+                   status.error().message);
+    }
     has_failed = !status;
   }
 }
@@ -164,20 +173,53 @@ const std::vector<WitnessAddress>& DiskSequence::get_witnesses() {
   return selected_witnesses_;
 }
 
-Task<Status> DiskSequence::advance_sequence(Record record) {
-  RIDGE_CO_TRY(co_await write_checksummed_file(path_, encode(record)));
-  // A copy of the disk with the previous record would ask the previous witnesses.
-  std::vector<WitnessAddress> witnesses = std::exchange(record_, std::move(record)).witnesses;
-  for (const WitnessAddress& witness : record_.witnesses) {
-    if (std::ranges::count(witnesses, witness) == 0) witnesses.push_back(witness);
+// The most recent ones come first.
+std::vector<WitnessAddress> DiskSequence::list_former_witnesses(
+    const std::vector<WitnessAddress>& witnesses) const {
+  std::vector<WitnessAddress> former_witnesses = record_.witnesses;
+  for (const WitnessAddress& witness : record_.former_witnesses) {
+    const auto count = former_witness_reply_counts_.find(witness.target_id);
+    if (count == former_witness_reply_counts_.end() || count->second < kFormerWitnessReplyCount)
+      former_witnesses.push_back(witness);
   }
-  const RecordDiskSequenceRequest request = make_request();
-  for (const WitnessAddress& witness : witnesses) notifications_.spawn(notify_witness(witness, request));
-  co_return {};
+  // A target that has a new address is no longer at the one that a copy would ask.
+  std::erase_if(former_witnesses, [&](const WitnessAddress& witness) {
+    return std::ranges::count(witnesses, witness.target_id, &WitnessAddress::target_id) > 0;
+  });
+  if (former_witnesses.size() > kMaxFormerWitnessCount) former_witnesses.resize(kMaxFormerWitnessCount);
+  return former_witnesses;
 }
 
-RecordDiskSequenceRequest DiskSequence::make_request() const {
-  RecordDiskSequenceRequest request{node_id_, thread_index_, record_.sequence};
+// The witnesses get the sequence even if the write fails or hangs. The logs still acknowledge changes, so a
+// copy of the disk from that time must not pass for current.
+Task<Status> DiskSequence::advance_sequence(Record record) {
+  TaskGroup timer;
+  timer.spawn(notify_witnesses_if_overdue(record));
+  const Status status = co_await write_checksummed_file(path_, encode(record));
+  notify_witnesses(record);
+  if (status) record_ = std::move(record);
+  absl::erase_if(former_witness_reply_counts_, [this](const auto& pair) {
+    return std::ranges::count(record_.former_witnesses, pair.first, &WitnessAddress::target_id) == 0;
+  });
+  co_return status;
+}
+
+void DiskSequence::notify_witnesses(const Record& record) {
+  const RecordDiskSequenceRequest request = make_request(record.sequence);
+  for (const auto* witnesses : {&record.witnesses, &record.former_witnesses}) {
+    for (const WitnessAddress& witness : *witnesses) notifications_.spawn(notify_witness(witness, request));
+  }
+}
+
+Task<> DiskSequence::notify_witnesses_if_overdue(const Record& record) {
+  for (;;) {
+    co_await sleep_for(kWriteTimeout);
+    notify_witnesses(record);
+  }
+}
+
+RecordDiskSequenceRequest DiskSequence::make_request(uint64_t sequence) const {
+  RecordDiskSequenceRequest request{node_id_, thread_index_, sequence};
   for (const LogStatus& log : host_.list_logs()) {
     if (log.committed_incarnation != 0)
       request.incarnations.push_back({log.shard_id, log.committed_incarnation});
@@ -194,7 +236,11 @@ Task<Result<DiskSequence::Reply>> DiskSequence::call_witness(WitnessAddress witn
 }
 
 Task<> DiskSequence::notify_witness(WitnessAddress witness, RecordDiskSequenceRequest request) {
-  std::ignore = co_await call_witness(std::move(witness), std::move(request));
+  const Result<Reply> reply = co_await call_witness(witness, std::move(request));
+  if (reply && std::ranges::count(record_.former_witnesses, witness) > 0)
+    ++former_witness_reply_counts_[witness.target_id];
+  else
+    former_witness_reply_counts_.erase(witness.target_id);
 }
 
 }  // namespace ridge

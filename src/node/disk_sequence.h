@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <optional>
 
 #include "cluster/connection.h"
@@ -42,6 +44,8 @@ class DiskSequence {
     uint64_t sequence = 0;
     std::vector<WitnessAddress> witnesses;
     std::vector<SavedLog> current_logs;
+    // An earlier copy of the disk would ask them, and they may lack a higher sequence than it has.
+    std::vector<WitnessAddress> former_witnesses;
   };
   using Reply = RecordDiskSequenceRequest::Reply;
 
@@ -52,8 +56,11 @@ class DiskSequence {
   Task<Status> confirm_logs(std::vector<SavedLog> saved_logs);
   Task<> run_updates();
   const std::vector<WitnessAddress>& get_witnesses();
+  std::vector<WitnessAddress> list_former_witnesses(const std::vector<WitnessAddress>& witnesses) const;
   Task<Status> advance_sequence(Record record);
-  RecordDiskSequenceRequest make_request() const;
+  void notify_witnesses(const Record& record);
+  Task<> notify_witnesses_if_overdue(const Record& record);
+  RecordDiskSequenceRequest make_request(uint64_t sequence) const;
   Task<Result<Reply>> call_witness(WitnessAddress witness, RecordDiskSequenceRequest request);
   Task<> notify_witness(WitnessAddress witness, RecordDiskSequenceRequest request);
 
@@ -66,6 +73,7 @@ class DiskSequence {
   uint64_t witnessed_sequence_ = 0;  // The highest in a reply.
   std::vector<WitnessAddress> selected_witnesses_;
   uint64_t selection_epoch_ = 0;
+  absl::btree_map<TargetId, uint32_t> former_witness_reply_counts_;  // Of consecutive replies.
   bool has_started_updates_ = false;
   RpcClient client_;
   TaskGroup notifications_;

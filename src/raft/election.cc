@@ -30,6 +30,7 @@ void Node::tick_election() {
 }
 
 bool Node::can_campaign() const {
+  if (is_sole_voter() && conflict_tick_count_ > 0) return false;
   return !is_leader() && is_vote_durable() && can_vote_for(log_.get_last_position());
 }
 
@@ -93,7 +94,7 @@ void Node::count_votes() {
 
 void Node::receive_vote_request(const Member& sender, const Message& message) {
   record_unrestored_member(sender.id, message.position);
-  if (!can_vote_for(message.position)) return;
+  if (!can_vote_for(message.position) || is_of_another_history(message)) return;
   if (message.type == MessageType::kPreVote) {
     // The reply promises that this term is durable here, so a candidate in the next term proves that a
     // majority has reached this one. The fence term of RestartProof relies on that.

@@ -3,6 +3,9 @@
 // A restore or an override discards committed entries, and so starts a new incarnation of a group. Its number
 // is the upper half of the term, and is at least the wall time in seconds. So its entries are newer than
 // those of every earlier incarnation, also of one that this replica has never seen.
+//
+// A wrong clock breaks that order. So a restore and a sole-voter override also start a history, whose id is
+// in each later Configuration. The terms alone never decide between two histories: see history.cc.
 
 #include <algorithm>
 

@@ -18,7 +18,11 @@ void Node::become_leader() {
   has_read_request_ = false;
 
   update_followers();
-  configuration_barrier_index_ = term_start_index_ = append_entry({}, false);
+  if (is_restored_position(log_.get_last_position()))
+    start_history(log_.get_latest_configuration());
+  else
+    append_entry({}, false);
+  configuration_barrier_index_ = term_start_index_ = log_.get_last_index();
 }
 
 void Node::update_followers() {

@@ -64,6 +64,7 @@ void Node::replace_lagging_voters(Configuration& configuration, const Configurat
 }
 
 void Node::append_configuration(Configuration configuration) {
+  configuration.history_ids = log_.get_latest_configuration().history_ids;
   log_.append({.term = term_, .configuration = std::move(configuration)});
   update_followers();
 }

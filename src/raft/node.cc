@@ -29,6 +29,7 @@ Node::Node(NodeOptions options, SnapshotMetadata snapshot, LogRecord saved)
 }
 
 void Node::tick() {
+  if (conflict_tick_count_ > 0) --conflict_tick_count_;
   if (is_leader()) {
     tick_leader();
     return;
@@ -38,6 +39,7 @@ void Node::tick() {
 }
 
 void Node::receive_message(const Member& sender, Message message) {
+  if (detect_sole_voter_conflict(sender, message)) return;
   notify_if_removed(sender);
   if (message.term > term_) adopt_term(message.term);
   const bool is_request = message.type == MessageType::kHandshake || message.type == MessageType::kPreVote;
@@ -76,6 +78,7 @@ void Node::receive_message(const Member& sender, Message message) {
 
 void Node::send_message(const Member& receiver, Message message) {
   message.term = term_;
+  describe_history(message);
   const bool is_promise = message.type == MessageType::kVoteReply ||
                           message.type == MessageType::kHandshakeReply ||
                           (message.type == MessageType::kPreVoteReply && message.is_accepted);
@@ -261,7 +264,7 @@ bool Node::conflicts_with_committed_log(Position position) const {
 
 void Node::receive_append(const Member& sender, Message message) {
   if (is_leader()) return;
-  if (has_state() && (conflicts_with_committed_log(message.position) ||
+  if (has_state() && (is_of_another_history(message) || conflicts_with_committed_log(message.position) ||
                       conflicts_with_committed_log({term_, message.term_start_index}))) {
     // This replica is of another incarnation, or the others have lost its last entries with their disks. Its
     // owner deletes it, and the leader then sends a snapshot.

@@ -113,6 +113,8 @@ class Node {
   // Returns the leader if it is this node or was heard from recently, or null.
   const Member* find_active_leader() const;
   std::vector<Member> list_awaited_members() const;
+  // Present while this replica cannot elect a leader, because members have different histories.
+  std::optional<HistoryConflict> find_history_conflict() const;
 
  private:
   enum class Role : uint8_t { kFollower, kCandidate, kLeader };
@@ -194,6 +196,16 @@ class Node {
   void advance_restart_proof();
   void complete_recovery();
 
+  // history.cc
+  // Appends `configuration` with a new history id.
+  void start_history(Configuration configuration);
+  bool is_sole_voter() const;
+  void describe_history(Message& message) const;
+  // True if this replica has committed a history other than that of the sender.
+  bool is_of_another_history(const Message& message) const;
+  // Returns true if the message must be dropped.
+  bool detect_sole_voter_conflict(const Member& sender, const Message& message);
+
   // leader.cc
   void become_leader();
   void tick_leader();
@@ -264,6 +276,10 @@ class Node {
   bool is_log_confirmed_ = false;
   // The senders of requests since the last handshakes. A member that this log lacks may have a newer log.
   std::vector<Member> recent_senders_;
+
+  // Counts down after detect_sole_voter_conflict() has found one.
+  uint64_t conflict_tick_count_ = 0;
+  MetaNodeId conflicting_member_id_{};
 
   // Leaders.
   absl::btree_map<MetaNodeId, Follower> followers_;

@@ -115,8 +115,8 @@ void Node::override_recovery() {
 void Node::force_sole_voter() {
   restart_proof_.reset();
   start_incarnation();
-  const uint64_t epoch = log_.get_latest_configuration().epoch;
-  log_.append({.term = term_, .configuration = Configuration{.voters = {options_.self}, .epoch = epoch}});
+  const Configuration& latest = log_.get_latest_configuration();
+  start_history({.voters = {options_.self}, .epoch = latest.epoch, .history_ids = latest.history_ids});
   raise_commit_index(log_.get_last_index());
   election_tick_count_ = election_timeout_ticks_;
 }

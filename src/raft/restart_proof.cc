@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "raft/incarnation.h"
 #include "raft/log.h"
 
@@ -62,6 +63,26 @@ std::vector<Member> RestartProof::list_awaited_voters() const {
   return voters;
 }
 
+std::optional<HistoryConflict> RestartProof::find_history_conflict() const {
+  const Report* best_report = find_best_report();
+  if (best_report == nullptr || RIDGE_IS_BUG_PLANTED("terms-order-histories")) return std::nullopt;
+  const uint64_t history_id = best_report->configurations.back().get_history_id();
+  HistoryConflict conflict;
+  for (const Member& voter : list_voters()) {
+    const auto iterator = reports_.find(voter.id);
+    if (iterator == reports_.end() || iterator->second.last_position == Position{}) continue;
+    // A log with any entry after the first of a history knows that the first is committed.
+    const std::vector<Configuration>& configurations = iterator->second.configurations;
+    if (configurations.back().get_history_id() == history_id)
+      conflict.member_ids.push_back(voter.id);
+    else if (configurations.front().get_history_id() != 0)
+      conflict.other_member_ids.push_back(voter.id);
+  }
+  if (conflict.other_member_ids.empty() || conflict.other_member_ids.size() < conflict.member_ids.size())
+    return std::nullopt;
+  return conflict;
+}
+
 bool RestartProof::has_current_report(MetaNodeId member_id) const {
   const auto iterator = reports_.find(member_id);
   return iterator != reports_.end() && iterator->second.term >= fence_term_.value_or(0);
@@ -81,7 +102,7 @@ const RestartProof::Report* RestartProof::find_best_report() const {
 
 bool RestartProof::has_quorum(Quorum quorum) const {
   const Report* best_report = find_best_report();
-  if (best_report == nullptr) return false;
+  if (best_report == nullptr || find_history_conflict()) return false;
   if (quorum == Quorum::kAnyVoters) return true;
   return std::ranges::all_of(best_report->configurations, [&](const Configuration& configuration) {
     const auto voter_count = std::ssize(configuration.voters);

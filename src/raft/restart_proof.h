@@ -10,6 +10,11 @@
 
 namespace ridge::raft {
 
+struct HistoryConflict {
+  std::vector<MetaNodeId> member_ids;  // They have one history.
+  std::vector<MetaNodeId> other_member_ids;
+};
+
 // Decides from handshake replies when a restarted replica, whose disk may be old, can vote although no leader
 // has readmitted it. specs/restart.pml models it, and docs/replication.md explains it.
 //
@@ -51,6 +56,10 @@ class RestartProof {
   std::vector<Member> list_voters() const;
   // Returns those of list_voters() that have not reported in the present phase.
   std::vector<Member> list_awaited_voters() const;
+  // Present if no more voters have the history of the most up-to-date log than have another. Either the
+  // clocks were wrong, or half of the disks are old. The logs cannot show which, so the proof does not
+  // advance.
+  std::optional<HistoryConflict> find_history_conflict() const;
 
  private:
   bool has_current_report(MetaNodeId member_id) const;

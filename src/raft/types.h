@@ -24,6 +24,10 @@ struct Configuration {
   std::vector<Member> voters;  // The first is the preferred leader.
   std::vector<Member> learners;
   uint64_t epoch = 0;  // Of the desired member list that it was derived from.
+  // The first terms of the last restore and of each sole-voter override since. See raft/incarnation.h.
+  std::vector<uint64_t> history_ids;
+
+  uint64_t get_history_id() const { return history_ids.empty() ? 0 : history_ids.back(); }
 
   bool operator==(const Configuration&) const = default;
 };
@@ -105,6 +109,9 @@ struct Message {
   bool is_state_machine_lost = false;  // kAppendReply: see Node::mark_state_machine_lost().
   uint64_t term_start_index = 0;       // kAppend: the first entry of the leader's term.
   bool is_log_current = false;         // kHandshakeReply: see Node::is_log_current().
+  uint64_t history_id = 0;             // Of the sender's latest configuration.
+  bool is_from_sole_voter = false;
+  std::vector<uint64_t> sole_voter_history_ids;
 };
 
 }  // namespace ridge::raft

@@ -1,5 +1,6 @@
 #include "replica/host.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -394,6 +395,12 @@ class ReplicaHost::Implementation {
   }
 
   static void warn_if_waiting(ShardId shard_id, const raft::Node& node) {
+    if (const std::optional<raft::HistoryConflict> conflict = node.find_history_conflict()) {
+      spdlog::warn(
+          "group {} waits, because metadata nodes {} and metadata nodes {} have disks of different restores "
+          "or overrides; empty the data directories of those that have the earlier one",
+          shard_id, conflict->member_ids, conflict->other_member_ids);
+    }
     for (const GroupMember& member : node.list_awaited_members()) {
       spdlog::warn("group {} waits for metadata node {} at {}, to prove that this node's disk is not old",
                    shard_id, member.id, format_address(member.address));

@@ -146,6 +146,7 @@ ridge_add_planted_bug_test(unverified-snapshot "stale read|wrong names|fsck|no c
 ridge_add_planted_bug_test(unverified-writer-copies "corrupt read|wrong mirror|two versions" --fault faulty-writer)
 ridge_add_planted_bug_test(unverified-writer-parity "wrong mirror|data loss" --fault faulty-writer)
 ridge_add_planted_bug_test(unreserved-redundancy "no space for redundancy")
+ridge_add_planted_bug_test(terms-order-histories "disk of an earlier restore has won")
 ridge_add_planted_bug_test(usage-ignores-chown "usage counters .* differ")
 ridge_add_planted_bug_test(vote-from-old-disk "stale read|wrong names" --fault old-meta-disk)
 ridge_add_planted_bug_test(wait-ignores-down-servers "unsafe answer")

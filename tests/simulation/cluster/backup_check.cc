@@ -167,6 +167,11 @@ Task<> BackupCheck::check_restore_beside_old_disk() {
   const std::string name = draw_element(cluster_.get_meta_names());
   cluster_.get_host(name).kill();
   const DiskSnapshot image = cluster_.get_host(name).get_disk().take_snapshot("/data");
+  const bool are_clocks_behind = draw_boolean(0.5);
+  if (are_clocks_behind) {
+    for (const std::string& meta_name : cluster_.get_meta_names())
+      cluster_.get_host(meta_name).get_clock().jump_wall_time(-1000h);
+  }
   co_await restore_metadata(cluster_, {kBackupPath});
   // Both faults together need an override, as does any restart while another replica has no log.
   if (draw_boolean(0.6)) {
@@ -181,6 +186,19 @@ Task<> BackupCheck::check_restore_beside_old_disk() {
   cluster_.start_node(name);
   co_await recover_storage_servers();
   CO_ASSERT_OK(co_await cluster_.wait_until_ready()) << "no convergence after a restore beside an old disk";
+  if (are_clocks_behind) {
+    increment_counter("fault: disk of an earlier restore with higher terms");
+    co_await sleep_for(2s);
+    for (const std::string& meta_name : cluster_.get_meta_names()) cluster_.get_host(meta_name).kill();
+    const DiskSnapshot current_image = cluster_.get_host(name).get_disk().take_snapshot("/data");
+    for (const DiskSnapshot* attached_image : {&image, &current_image}) {
+      cluster_.wipe_node(name);
+      cluster_.get_host(name).get_disk().restore_snapshot(*attached_image);
+      for (const std::string& meta_name : cluster_.get_meta_names()) cluster_.start_node(meta_name);
+      co_await sleep_for(5s);
+    }
+    CO_ASSERT_OK(co_await cluster_.wait_until_ready()) << "no convergence after the removal of an old disk";
+  }
   CO_ASSERT_ASSIGN(const auto client,
                    co_await Client::connect({.connection = cluster_.get_connection_options()}));
   EXPECT_ERROR(co_await client->get_file({}, "/discarded"), ErrorCode::kNotFound)

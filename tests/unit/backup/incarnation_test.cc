@@ -816,6 +816,80 @@ SIMULATION_TEST_F(Incarnations, DiskOfAnEarlierRestoreLosesIfTheClocksAreBehind)
   EXPECT_NE(co_await read_file("/discarded"), "/discarded") << "the disk of the earlier restore won";
 }
 
+struct WrongClocks : Incarnations {
+  // Returns meta-2's disk, which has "/discarded" in a history that started with the clocks ahead. The
+  // cluster then has "/created" in a restore with the right time.
+  Task<DiskSnapshot> make_disk_of_the_future(bool is_override) {
+    co_await start_cluster();
+    co_await back_up("/backups/1");
+    co_await sleep_for(2s);
+    jump_wall_clocks(1000h);
+    if (is_override) {
+      for (const char* name : {"meta-0", "meta-1"}) cluster.get_host(name).kill();
+      co_await override_replicas(overridden_shard_ids);
+    } else {
+      co_await restore({"/backups/1"});
+    }
+    EXPECT_OK(co_await put_file("/discarded", "/discarded"));
+    co_await sleep_for(2s);
+    DiskSnapshot disk = copy_disk("meta-2");
+    jump_wall_clocks(-1000h);
+    co_await restore({"/backups/1"});
+    EXPECT_OK(co_await put_file("/created", "/created"));
+    co_await sleep_for(2s);
+    co_return disk;
+  }
+
+  // The other two nodes restart beside the disk, and must keep their logs until it is emptied.
+  Task<> expect_intact_logs_beside(DiskSnapshot disk) {
+    const DiskSnapshot current_disk = copy_disk("meta-2");
+    for (const char* name : {"meta-0", "meta-1"}) cluster.get_host(name).crash();
+    start_with_disk("meta-2", disk);
+    for (const char* name : {"meta-0", "meta-1"}) cluster.start_node(name);
+    co_await sleep_for(20s);
+    EXPECT_NE(co_await read_file("/discarded"), "/discarded") << "the disk of the earlier history won";
+    start_with_disk("meta-2", current_disk);
+    co_await wait_for_restore();
+    co_await expect_names_on_all_nodes("/created", "/discarded");
+  }
+};
+
+SIMULATION_TEST_F(WrongClocks, DiskOfAnEarlierRestoreDoesNotWinAfterARestartOfAllNodes) {
+  co_await expect_intact_logs_beside(co_await make_disk_of_the_future(false));
+}
+
+SIMULATION_TEST_F(WrongClocks, EarlierSoleVoterDoesNotWinAfterARestartOfAllNodes) {
+  co_await expect_intact_logs_beside(co_await make_disk_of_the_future(true));
+}
+
+SIMULATION_TEST_F(WrongClocks, RunningNodesServeBesideAnEarlierSoleVoter) {
+  start_with_disk("meta-2", co_await make_disk_of_the_future(true));
+  co_await sleep_for(20s);
+  EXPECT_EQ(co_await read_file("/created"), "/created");
+  cluster.wipe_node("meta-2");
+  cluster.start_node("meta-2");
+  co_await sleep_for(20s);
+  co_await expect_names_on_all_nodes("/created", "/discarded");
+}
+
+SIMULATION_TEST_F(Incarnations, DeadServerDelaysKeysAfterARootOverrideAndLosesNothing) {
+  co_await start_cluster();
+  CO_ASSERT_OK(co_await put_file("/kept", "/kept"));
+  co_await stop_survivor();
+  const ConnectionOptions options = cluster.get_connection_options({.key_id = 7, .role = Role::kAdmin});
+  CO_ASSERT_OK(co_await ClusterConnection::connect(options));
+  CO_ASSERT_OK(co_await revoke_key(cluster.get_connection(), {7}));
+  cluster.get_host("storage-0").kill();
+  co_await start_override();
+  const auto refusal = co_await ClusterConnection::connect(cluster.get_connection_options());
+  CO_ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, testing::ContainsRegex("storage-0.*ridge server fail"));
+  CO_ASSERT_OK(co_await declare_server_lost(cluster, "storage-0"));
+  CO_ASSERT_ASSIGN(client, co_await Client::connect({.connection = cluster.get_connection_options()}));
+  EXPECT_EQ(co_await read_file("/kept"), "/kept");
+  EXPECT_ERROR(co_await ClusterConnection::connect(options), ErrorCode::kUnauthenticated);
+}
+
 SIMULATION_TEST_F(Incarnations, RestoredMajorityElectsALeaderDespiteADiskOfAnEarlierRestore) {
   co_await start_cluster();
   co_await back_up("/backups/1");

@@ -62,6 +62,40 @@ struct PowerCut : ClusterFixture {
     EXPECT_TRUE(has_change);
   }
 
+  // Only meta-4 keeps the change of pause_resync(): meta-1 and meta-2 return to `images`.
+  Task<> lose_change_on_two_disks(std::array<DiskSnapshot, 2> images) {
+    crash_nodes({"meta-0", "meta-3"});
+    CO_ASSERT_OK(co_await pause_resync());
+    co_await sleep_for(15s);
+    cut_power();
+    cluster->get_host("meta-2").get_disk().restore_snapshot(images[0]);
+    cluster->get_host("meta-1").get_disk().restore_snapshot(images[1]);
+  }
+
+  std::array<DiskSnapshot, 2> copy_two_disks() {
+    return {cluster->get_host("meta-2").get_disk().take_snapshot(),
+            cluster->get_host("meta-1").get_disk().take_snapshot()};
+  }
+
+  // The logs of meta-1 and meta-2 keep working.
+  Task<> expect_wait_after_sequence_fault(DiskConditions conditions) {
+    CO_ASSERT_OK(co_await start_five_nodes());
+    const auto set_conditions = [this](DiskConditions sequence_conditions) {
+      for (const char* name : {"meta-2", "meta-1"}) {
+        const MetaNodeOptions& options = cluster->get_meta_options(name);
+        SimulatedDisk& disk = cluster->get_host(name).get_disk();
+        disk.set_conditions(sequence_conditions, get_thread_directory(options, 0));
+        disk.set_conditions({}, get_log_directory(options, 0));
+        disk.set_conditions({}, get_store_directory(options, 0));
+      }
+    };
+    set_conditions(conditions);
+    co_await sleep_for(3s);
+    co_await lose_change_on_two_disks(copy_two_disks());
+    set_conditions({});
+    co_await expect_wait_for_fifth_node();
+  }
+
   Task<> expect_wait_for_fifth_node() {
     EXPECT_FALSE(co_await restart_and_read());
     cluster->start_node("meta-4");
@@ -92,6 +126,39 @@ SIMULATION_TEST_F(PowerCut, OldLogsBesideCurrentSequenceFilesAreNotConfirmed) {
   co_await sleep_for(3s);
   cut_power();
   for (const auto& [disk, image] : images) disk->restore_snapshot(image);
+  co_await expect_wait_for_fifth_node();
+}
+
+SIMULATION_TEST_F(PowerCut, CopiesFromWhileSequenceWritesFailAreNotConfirmed) {
+  co_await expect_wait_after_sequence_fault({.write_error_probability = 1});
+}
+
+SIMULATION_TEST_F(PowerCut, CopiesFromWhileSequenceWritesHangAreNotConfirmed) {
+  co_await expect_wait_after_sequence_fault({.latency = {1h, 1h}});
+}
+
+SIMULATION_TEST_F(PowerCut, FormerWitnessesThatReturnDoNotConfirmOldCopies) {
+  CO_ASSERT_OK(
+      co_await start_cluster({.meta_count = 5, .storage_count = 6, .thread_count = 1, .shard_count = 1}));
+  co_await sleep_for(3s);
+  const std::vector<std::string> former_names{"storage-0", "storage-1", "storage-2", "storage-3"};
+  const auto change_links = [](auto change_link, const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      for (const char* meta_name : {"meta-2", "meta-1"})
+        (get_simulator().get_network().*change_link)(meta_name, name);
+    }
+  };
+  change_links(&SimulatedNetwork::block, former_names);
+  const std::array images = copy_two_disks();
+  for (const std::string& name : former_names)
+    CO_ASSERT_OK(co_await call_root(ChangeServerRequest{name, ServerAction::kFail}));
+  co_await sleep_for(10s);
+  for (const std::string& name : former_names) get_simulator().get_network().reset_connections(name);
+  change_links(&SimulatedNetwork::unblock, former_names);
+  co_await sleep_for(15s);
+  CO_ASSERT_EQ(count_targets(TargetState::kFailed), 4);
+  co_await lose_change_on_two_disks(images);
+  change_links(&SimulatedNetwork::block, {"storage-4", "storage-5"});
   co_await expect_wait_for_fifth_node();
 }
 

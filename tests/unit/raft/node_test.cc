@@ -334,8 +334,10 @@ TEST(RaftNode, ForcedSoleVoterRebuildsTheGroup) {
   group.get_node(3).force_sole_voter();
   group.desired = {
       .voters = {TestGroup::make_member(3), TestGroup::make_member(4), TestGroup::make_member(5)}};
+  Configuration expected = group.desired;
+  expected.history_ids = {group.get_node(3).get_term()};
   group.run_ticks(30);
-  EXPECT_EQ(group.get_node(5).get_log().get_latest_configuration(), group.desired);
+  EXPECT_EQ(group.get_node(5).get_log().get_latest_configuration(), expected);
 }
 
 TEST(RaftNode, ReplacesEveryVoter) {

@@ -47,8 +47,8 @@ void TestGroup::restart_node(uint32_t number) {
   host.reads.clear();
   const NodeOptions options{.self = make_member(number),
                             .nonce = random_() | 1,
-                            .max_message_bytes = 300,
-                            .max_in_flight_bytes = 900};
+                            .max_message_bytes = 5 * sizeof(Entry) / 2,
+                            .max_in_flight_bytes = 7 * sizeof(Entry)};
   host.node = std::make_unique<Node>(options, host.disk.snapshot, host.disk.log);
   process_node(number);
 }
