@@ -22,3 +22,15 @@ The timer, a full chunk, the write budget, reads, flushes and recalls all wait f
 
 Without access to the caller, with asynchronous I/O, or with `O_DSYNC`, there is no hint. A call that ends early would otherwise return
 before its bytes are durable. The cost was not measured.
+
+## Changes that sealed the buffer
+
+The release of an `O_TRUNC` descriptor, the flag of a failed save and the write-back of a mapping take no lock of the inode in the kernel. Each sealed the
+first part. They cannot wait for the last one: two are not coroutines, and the reply to the first part can wait for that write-back. So
+`run_before_incomplete_append` cuts the parts off the buffer, queues the change after the complete appends, and buffers the parts again. If the change has no
+range lease, the append loses its own. Truncations and hole punches wait instead, because the bytes of a call that ended early must precede them.
+
+`test_close_of_a_truncating_descriptor_divides_no_record` and `test_write_back_of_a_mapping_divides_no_record` failed before.
+
+Open: a page read waits for the last part while it locks its page, and the size refresh of the first part waits for that page. With a thread that stored
+every millisecond, 100 appends took 222 s on the earlier build, and some were divided. Hiding the parts from reads would give zeros if the call ends early.

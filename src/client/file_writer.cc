@@ -89,22 +89,34 @@ Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain 
   for (uint64_t position = 0; position < data.size();) {
     if (!is_leased(source)) co_await wait_for_buffer_space();
     if (!is_from_mapping(source)) RIDGE_CO_TRY(report_failure(caller));
-    select_lease(source);
-    if (open_append_) seal_buffer(*open_append_);
-
-    const ChunkIndex index = (offset + position) / kChunkSize;
-    const uint64_t chunk_offset = (offset + position) % kChunkSize;
-    const uint64_t length = std::min(data.size() - position, kChunkSize - chunk_offset);
-    if (!open_chunks_.contains(index) &&
-        open_chunks_.size() >= get_max_group_chunk_count(*layout_, kMaxBatchChunkCount))
-      seal_buffers();
-    if (open_chunks_.empty()) open_extent_count_ = 0;
-    std::unique_ptr<Change>& slot = open_chunks_[index];
-    if (!slot) slot = create_buffer(caller.credentials, index);
-    add_to_buffer(caller, *slot, chunk_offset, data.slice(position, length), source);
+    const uint64_t length = std::min(data.size() - position, kChunkSize - (offset + position) % kChunkSize);
+    const auto add_bytes = [&] {
+      buffer_write(caller, offset + position, data.slice(position, length), source);
+    };
+    // A write that reaches the bytes of the append must follow them.
+    if (is_append_incomplete() &&
+        offset + position + length + incomplete_append_.size <= get_projected_size()) {
+      run_before_incomplete_append(add_bytes);
+    } else {
+      add_bytes();
+    }
     position += length;
   }
   co_return {};
+}
+
+void FileWriter::buffer_write(const Caller& caller, uint64_t offset, const ByteChain& data,
+                              WriteSource source) {
+  select_lease(source);
+  if (open_append_) seal_buffer(*open_append_);
+  const ChunkIndex index = offset / kChunkSize;
+  if (!open_chunks_.contains(index) &&
+      open_chunks_.size() >= get_max_group_chunk_count(*layout_, kMaxBatchChunkCount))
+    seal_buffers();
+  if (open_chunks_.empty()) open_extent_count_ = 0;
+  std::unique_ptr<Change>& slot = open_chunks_[index];
+  if (!slot) slot = create_buffer(caller.credentials, index);
+  add_to_buffer(caller, *slot, offset % kChunkSize, data, source);
 }
 
 Task<Status> FileWriter::append(const Caller& caller, ByteChain data, WriteSource source, bool is_continued) {
@@ -118,10 +130,11 @@ Task<Status> FileWriter::append(const Caller& caller, ByteChain data, WriteSourc
       seal_buffers();
       open_append_ = create_buffer(caller.credentials, std::nullopt);
     }
-    append_part_deadline_ = get_time() + kAppendPartTimeout;
+    if (is_continued) incomplete_append_ = {get_time() + kAppendPartTimeout, 0, caller};
   }
+  incomplete_append_.size += data.size();
   if (!is_continued || RIDGE_IS_BUG_PLANTED("append-saved-between-parts")) {
-    append_part_deadline_ = TimePoint::min();
+    incomplete_append_.deadline = TimePoint::min();
     append_completed_.notify_all();
   }
   add_to_buffer(caller, *open_append_, open_append_->buffer.get_byte_count(), data);
@@ -129,7 +142,27 @@ Task<Status> FileWriter::append(const Caller& caller, ByteChain data, WriteSourc
 }
 
 Task<> FileWriter::wait_for_complete_append() {
-  while (is_append_incomplete()) co_await append_completed_.wait_until(append_part_deadline_);
+  while (is_append_incomplete()) co_await append_completed_.wait_until(incomplete_append_.deadline);
+}
+
+void FileWriter::run_before_incomplete_append(absl::FunctionRef<void()> action) {
+  if (!is_append_incomplete() || RIDGE_IS_BUG_PLANTED("change-divides-append")) return action();
+  RIDGE_RECORD_BRANCH("change moved before an incomplete append");
+  const TimePoint deadline = std::exchange(incomplete_append_.deadline, TimePoint::min());
+  const WriteSource source = has_open_leased_append() ? WriteSource::kLeasedCall : WriteSource::kCall;
+  ExtentBuffer& buffer = open_append_->buffer;
+  const uint64_t offset = buffer.get_byte_count() - incomplete_append_.size;
+  const ByteChain parts = buffer.get_packed_data().slice(offset, incomplete_append_.size);
+  open_extent_count_ -= buffer.get_extent_count();
+  buffer.erase_range({offset, buffer.get_byte_count()});
+  open_extent_count_ += buffer.get_extent_count();
+  if (offset == 0) open_append_.reset();
+  action();
+  seal_buffers();
+  select_lease(source);
+  open_append_ = create_buffer(incomplete_append_.caller.credentials, std::nullopt);
+  incomplete_append_.deadline = deadline;
+  add_to_buffer(incomplete_append_.caller, *open_append_, 0, parts);
 }
 
 std::unique_ptr<FileWriter::Change> FileWriter::create_buffer(const Credentials& credentials,
@@ -171,9 +204,10 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
   }
   // Each other buffer has an earlier write, so a commit of `change` alone would not be a prefix of the
   // writes.
-  if ((change.base_offset % kChunkSize + buffer.get_byte_count() >= kChunkSize && !is_append_incomplete()) ||
-      buffer.get_extent_count() >= kMaxLayerRangeCount || open_extent_count_ >= kMaxBatchRangeCount ||
-      buffer.get_memory_bytes() >= kMaxBufferMemoryBytes)
+  if (!is_append_incomplete() &&
+      (change.base_offset % kChunkSize + buffer.get_byte_count() >= kChunkSize ||
+       buffer.get_extent_count() >= kMaxLayerRangeCount || open_extent_count_ >= kMaxBatchRangeCount ||
+       buffer.get_memory_bytes() >= kMaxBufferMemoryBytes))
     seal_buffers();
   context_.write_budget.flush_excess();
 }
@@ -247,16 +281,21 @@ void FileWriter::seal_buffers() {
 }
 
 std::shared_ptr<FileWriter::OperationResult> FileWriter::enqueue_operation(Operation operation) {
-  seal_buffers();
-  Change& change = *queue_.emplace_back(std::make_unique<Change>());
-  barrier_sequence_ = change.sequence = ++queued_sequence_;
-  change.operation = std::move(operation);
-  change.operation_result = std::make_shared<OperationResult>();
+  auto result = std::make_shared<OperationResult>();
+  run_before_incomplete_append([&] {
+    seal_buffers();
+    Change& change = *queue_.emplace_back(std::make_unique<Change>());
+    barrier_sequence_ = change.sequence = ++queued_sequence_;
+    change.operation = std::move(operation);
+    change.operation_result = result;
+  });
   wake_committer();
-  return change.operation_result;
+  return result;
 }
 
 Task<Result<Attributes>> FileWriter::run_in_order(Operation operation) {
+  // The append may have ended early, and then its bytes precede this call.
+  if (is_append_incomplete()) co_await wait_for_complete_append();
   const auto result = enqueue_operation(std::move(operation));
   co_await result->wait();
   if (result->get_value()) RIDGE_CO_TRY(co_await wait_for_invalidation());
@@ -289,12 +328,14 @@ Task<Result<Attributes>> FileWriter::begin_truncation(Credentials credentials) {
 
 void FileWriter::end_truncation(const Credentials& credentials) {
   if (--truncating_handle_count_ > 0) return;
-  seal_buffers();
-  if (!queue_.empty() && !queue_.back()->operation && queue_.back()->sequence > sent_sequence_) {
-    queue_.back()->is_closing = true;
-    return;
-  }
-  enqueue_operation(std::bind_front(&FileWriter::send_truncation_end, this, credentials));
+  run_before_incomplete_append([&] {
+    seal_buffers();
+    if (!queue_.empty() && !queue_.back()->operation && queue_.back()->sequence > sent_sequence_) {
+      queue_.back()->is_closing = true;
+      return;
+    }
+    enqueue_operation(std::bind_front(&FileWriter::send_truncation_end, this, credentials));
+  });
 }
 
 Task<> FileWriter::wait_for_sequence(uint64_t sequence) {
@@ -373,6 +414,7 @@ void FileWriter::apply_buffered_writes(Attributes& attributes) {
     attributes.change_time = attributes_.change_time;
     attributes.allocated_bytes = attributes_.allocated_bytes;
     attributes.data_generation = attributes_.data_generation;
+    attributes.modification_count = attributes_.modification_count;
   } else if (!is_commit_in_flight_) {
     attributes_ = attributes;
   }

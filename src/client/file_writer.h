@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <functional>
@@ -83,7 +84,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<Status> write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source);
   Task<Status> append(const Caller& caller, ByteChain data, WriteSource source, bool is_continued);
   void record_dirty_pages(ByteRange range);
-  bool is_append_incomplete() const { return open_append_ && get_time() < append_part_deadline_; }
+  bool is_append_incomplete() const { return open_append_ && get_time() < incomplete_append_.deadline; }
   Task<Result<Attributes>> set_attributes(Credentials credentials, AttributeChange change);
   Task<Result<Attributes>> punch_hole(Credentials credentials, ByteRange range);
   // O_TRUNC. Each call needs one call of end_truncation(), whatever its result.
@@ -133,6 +134,12 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   struct Change;
   using Operation = std::function<Task<Result<ChangeContentsReply>>()>;
   using OperationResult = SharedResult<Result<Attributes>>;
+  // The end of `open_append_`, while that waits for another part of the same call.
+  struct IncompleteAppend {
+    TimePoint deadline = TimePoint::min();
+    uint64_t size = 0;
+    Caller caller;
+  };
   // The failed saves that some caller has not reported.
   struct UnreportedFailure {
     bool is_pending() const { return !writer_ids.empty() || store_flag != FailedSave::kNone; }
@@ -152,6 +159,10 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void seal_idle_buffers();
   void seal_for_budget();
   Task<> wait_for_complete_append();
+  // Runs `action` as if an incomplete append had not begun, so that its changes do not divide that append.
+  void run_before_incomplete_append(absl::FunctionRef<void()> action);
+  // `data` lies within one chunk.
+  void buffer_write(const Caller& caller, uint64_t offset, const ByteChain& data, WriteSource source);
   void add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data,
                      WriteSource source = WriteSource::kCall);
   void seal_buffer(Change& change);
@@ -236,7 +247,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // At most one of these two is not empty.
   absl::btree_map<ChunkIndex, std::unique_ptr<Change>> open_chunks_;
   std::unique_ptr<Change> open_append_;
-  TimePoint append_part_deadline_ = TimePoint::min();  // Until then `open_append_` waits for another part.
+  IncompleteAppend incomplete_append_;
   Condition append_completed_;
   size_t open_extent_count_ = 0;  // Of `open_chunks_`, unless that is empty.
   TimePoint write_back_deadline_ = TimePoint::max();

@@ -570,8 +570,9 @@ Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain d
   };
   RangeList ranges = state->snapshots.find_changed_ranges(offset, data);
   for (const ByteRange range : state->changing_ranges) ranges = subtract_ranges(ranges, {range});
-  // Small integers in a new file leave hundreds of ranges in each page, which are slow to commit.
-  if (ranges.size() <= 1 || ranges.size() <= data.size() / kMinBytesPerRange ||
+  // Small integers in a new file leave hundreds of ranges in each page, which are slow to commit. A merge
+  // waits for the rest of an append, which can be waiting for this write-back.
+  if (ranges.size() <= 1 || ranges.size() <= data.size() / kMinBytesPerRange || file.is_append_incomplete() ||
       !co_await write_merged_ranges(file, *state, offset, data, ranges)) {
     if (count_bytes(ranges) < data.size()) file.record_dirty_pages({offset, offset + data.size()});
     for (const ByteRange range : ranges) {

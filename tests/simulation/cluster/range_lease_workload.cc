@@ -73,7 +73,7 @@ class RangeLeaseWorkload final : public Workload {
     RIDGE_CO_ASSIGN(const Attributes file, co_await client.put_file({}, link_, ByteChain()));
     inode_id_ = file.inode_id;
     log_link_.directory_id = link_.directory_id;
-    RIDGE_CO_ASSIGN(const Attributes log, co_await client.put_file({}, log_link_, ByteChain()));
+    RIDGE_CO_ASSIGN(const Attributes log, co_await client.put_file({}, log_link_, Bytes::copy_from("#")));
     log_inode_id_ = log.inode_id;
     tail_link_.directory_id = link_.directory_id;
     RIDGE_CO_ASSIGN(const Attributes tail, co_await client.put_file({}, tail_link_, ByteChain()));
@@ -188,6 +188,8 @@ class RangeLeaseWorkload final : public Workload {
     const TimePoint deadline = get_time() + kAppendPartTimeout;
     Status status = co_await mount.append_bytes(parts[0], /*is_continued=*/true);
     TaskGroup flushes;
+    if (status && draw_boolean(0.5))
+      status = co_await mount.file->write(0, Bytes::copy_from("#"), WriteSource::kMapping);
     if (draw_boolean(0.5)) flushes.spawn(mount.file->flush());
     co_await sleep_for(get_random_duration(0ms, kAppendPartTimeout));
     if (status && draw_boolean(0.5)) status = co_await append_line(log_link_, "line");

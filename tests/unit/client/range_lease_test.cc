@@ -244,6 +244,24 @@ SIMULATION_TEST_F(RangeLeasing, FullChunksAndTheBudgetDoNotDivideAnAppend) {
   EXPECT_OK(co_await mount.close_file());
 }
 
+SIMULATION_TEST_F(RangeLeasing, EndOfATruncationDoesNotDivideAnAppend) {
+  CO_ASSERT_OK(co_await start_mounts(2));
+  Mount& mount = mounts.front();
+  for (const std::string earlier_record : {"", "record"}) {
+    std::optional<Result<OpenFile>> truncated_file =
+        co_await mount_clients.front()->open_file({}, in_root("file"), O_WRONLY | O_TRUNC);
+    CO_ASSERT_OK(*truncated_file);
+    CO_ASSERT_OK(co_await mount.append_bytes(earlier_record));
+    CO_ASSERT_OK(co_await mount.append_bytes("<", /*is_continued=*/true));
+    truncated_file.reset();
+    co_await sleep_for(kAppendPartTimeout / 4);
+    CO_ASSERT_OK(co_await mounts.back().append_bytes("b"));
+    CO_ASSERT_OK(co_await mounts.back().file->sync());
+    CO_ASSERT_OK(co_await mount.append_bytes(">"));
+    co_await expect_synced_contents(mount, earlier_record + "b<>");
+  }
+}
+
 SIMULATION_TEST_F(RangeLeasing, ChangeWaitsForAPausedMountAlsoAcrossAFailover) {
   CO_ASSERT_OK(co_await start_mounts(0));
   co_await start_paused_mount("fill", nullptr);
