@@ -21,7 +21,7 @@
 namespace ridge {
 namespace {
 
-// An attempt fails only if an invalidation falls into the microseconds of its copy.
+// The store into one page fails only if an invalidation falls into the microseconds of its copy.
 constexpr int kMaxStoreAttemptCount = 1000;
 // The submitter of an asynchronous transfer runs on. Any other caller sleeps microseconds after its request.
 constexpr Duration kMaxCallerCpuTime = 20ms;
@@ -237,21 +237,27 @@ AppendFlag find_ring_append_flag(const DirectTransfer& transfer, const Bytes& da
   return result;
 }
 
-// process_vm_writev(2) also pins the pages, so the bytes are in the file only if they can be read back.
+// process_vm_writev(2) also pins the pages, so the bytes are in the file only if they can be read back. It
+// copies only when all of them are read, so frequent invalidations defeat every attempt with many pages.
 Status store_bytes(pid_t thread_id, uint64_t address, std::string_view bytes) {
+  const uint64_t page_size = ::getpagesize();
   std::string stored_bytes(bytes.size(), '\0');
+  uint64_t max_size = bytes.size() + page_size;
   for (int attempt_count = 0; attempt_count < kMaxStoreAttemptCount; ++attempt_count) {
-    const iovec remote = to_iovec({address, address + bytes.size()});
-    const iovec source{const_cast<char*>(bytes.data()), bytes.size()};
-    const iovec copy{stored_bytes.data(), bytes.size()};
+    const std::string_view part = bytes.substr(0, max_size - address % page_size);
+    const iovec remote = to_iovec({address, address + part.size()});
+    const iovec source{const_cast<char*>(part.data()), part.size()};
+    const iovec copy{stored_bytes.data(), part.size()};
     if (::process_vm_writev(thread_id, &source, 1, &remote, 1, 0) < 0) break;
     const ssize_t read_size = ::process_vm_readv(thread_id, &copy, 1, &remote, 1, 0);
     if (read_size < 0) break;
     const size_t equal_size =
-        std::ranges::mismatch(bytes, std::string_view(stored_bytes.data(), read_size)).in1 - bytes.begin();
+        std::ranges::mismatch(part, std::string_view(stored_bytes.data(), read_size)).in1 - part.begin();
     address += equal_size;
     bytes.remove_prefix(equal_size);
     if (bytes.empty()) return {};
+    if (equal_size > 0) attempt_count = 0;
+    if (equal_size < part.size()) max_size = page_size;
   }
   return make_error(ErrorCode::kIo,
                     "cannot store {} bytes of a read into the shared mapping at address {:#x}", bytes.size(),

@@ -19,6 +19,7 @@ from known_issues import check_outcome, mark_known_issue
 from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, KERNEL_VERSION, allocate_range,
                            expect_error, mount_in_foreground, open_descriptor, pause_processes, start_python,
                            wait_for_blocked_request)
+from test_mount_compound_open import read_request_counts
 
 pytestmark = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mmap with direct I/O needs Linux 6.6")
 
@@ -30,7 +31,7 @@ descriptor = os.open(sys.argv[1], os.O_RDONLY)
 print()
 while True:
     mmap.mmap(descriptor, 1, prot=mmap.PROT_READ).close()
-    time.sleep(0.002)
+    time.sleep(float(sys.argv[2]))
 """
 # The mmap module would call fstat first.
 MAP_ONCE = """
@@ -104,11 +105,29 @@ def test_read_into_a_mapping_is_saved(directories, read_block):
     (directories[0] / "input").write_bytes(expected)
     with (open_descriptor(directories[0] / "input", os.O_RDONLY) as source,
           map_new_file(directories[0] / "output", len(expected)) as mapping,
-          start_python(MAP_LOOP, directories[0] / "output") as mapper):
+          start_python(MAP_LOOP, directories[0] / "output", "0.002") as mapper):
         mapper.stdout.readline()
         for offset in range(0, len(expected), block_size):
             with memoryview(mapping)[offset:offset + block_size] as block:
                 assert read_block(source, block, offset) == block_size
+        mapping.flush()
+    is_equal = (directories[1] / "output").read_bytes() == expected
+    assert is_equal
+
+
+@pytest.mark.parametrize("map_interval_s", ["0", "0.0001", "0.0005", "0.002"])
+def test_read_into_a_mapping_ends_beside_constant_invalidations(directories, map_interval_s):
+    """Without leases, each read of a page costs one request."""
+    expected = random.randbytes(2 * MIB)
+    path = directories[0] / "output"
+    (directories[0] / "input").write_bytes(expected)
+    with (open_descriptor(directories[0] / "input", os.O_RDONLY) as source,
+          map_new_file(path, len(expected)) as mapping, contextlib.ExitStack() as stack):
+        for _ in range(3):
+            stack.enter_context(start_python(MAP_LOOP, path, map_interval_s)).stdout.readline()
+        start_counts = read_request_counts(path)
+        assert read_into_segments(source, memoryview(mapping), 0) == len(expected)
+        assert (read_request_counts(path) - start_counts).total() < 8 * len(expected) // mmap.PAGESIZE
         mapping.flush()
     is_equal = (directories[1] / "output").read_bytes() == expected
     assert is_equal
