@@ -12,5 +12,7 @@ An independent tester showed the first five with scripts, and gave the last two 
 | `msync` succeeded for a store that equals lost bytes | Only changed bytes were recorded for the check | The sync checks the whole dirty pages | Writing them whole: it undoes other mounts' stores |
 | No flag for discarded writes behind a queued truncation | The truncation counted as replacing them | The flag follows such an operation, which replaces nothing | Keeping those writes: a failed truncation would leave a gap |
 
-**Limits.** A truncation that is followed by an assignment of the earlier modification time is not noticed by the first fix.
-A store that equals lost bytes fails its `msync`, but does not repair them.
+The first fix missed a truncation that is followed by an assignment of the earlier modification time. The inode now counts all such changes in
+`modification_count`. The generation and the time are still compared, because a restore of the metadata can lower the count.
+
+**Limit.** A store that equals lost bytes fails its `msync`, but does not repair them.

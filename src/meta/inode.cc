@@ -25,6 +25,7 @@ Attributes get_attributes(const Inode& inode) {
                              : get_allocated_bytes(inode.contents.layout),
       .data_generation = inode.contents.layout.data_generation,
       .device_number = inode.device_number,
+      .modification_count = inode.modification_count,
   };
   if (const std::optional<DirectoryState>& directory = inode.directory) {
     attributes.link_count =

@@ -46,6 +46,7 @@ struct Inode {
   // The file's data_generation when it last gained readers. Earlier contents are only for its owner.
   // UINT64_MAX if another session had it open then, because any later commit may hold writes from before.
   Generation disclosed_generation = 0;
+  uint64_t modification_count = 0;  // See Attributes.
 };
 
 // Returns the directory of the first name, or `former_directory_id`. The root is its own parent.

@@ -188,6 +188,7 @@ Status apply_attribute_change(const Caller& caller, const AttributeChange& chang
   }
   if (change.access_time) inode.access_time = change.access_time->time.value_or(now);
   if (change.modification_time) inode.modification_time = change.modification_time->time.value_or(now);
+  if (change.modification_time && inode.type == FileType::kRegular) ++inode.modification_count;
   if (change.policy) inode.directory->policy = *change.policy;
   inode.change_time = now;
   return {};
@@ -215,6 +216,7 @@ FileLayout redact_layout(const Caller& caller, FileLayout layout) {
 }
 
 void record_content_change(const Caller& caller, WallTime now, Inode& inode) {
+  ++inode.modification_count;
   inode.modification_time = now;
   inode.change_time = now;
   if (caller.credentials.user_id != 0) clear_set_id_bits(caller, inode);

@@ -63,8 +63,10 @@ struct ChangeContentsReply {
       false;  // Only for a commit: by all damage that the shard knows, the file has no lost byte.
 };
 
-// A truncation or hole punch that affects no saved byte changes only the time, as utimensat(2) does.
+// A truncation or hole punch that affects no saved byte keeps the generation, as utimensat(2) does. A restore
+// of the metadata can lower the count, so the other two tell its later values apart.
 struct ContentVersion {
+  uint64_t modification_count = 0;
   Generation generation = 0;
   WallTime modification_time;
 
@@ -72,7 +74,7 @@ struct ContentVersion {
 };
 
 inline ContentVersion get_content_version(const Attributes& attributes) {
-  return {attributes.data_generation, attributes.modification_time};
+  return {attributes.modification_count, attributes.data_generation, attributes.modification_time};
 }
 
 // A mutation that applies `write`. One with no chunks, no truncation and no larger size changes no time.

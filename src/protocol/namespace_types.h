@@ -57,6 +57,8 @@ struct Attributes {
   InodeId parent_id{};           // Directories. The root is its own parent.
   std::optional<Policy> policy;  // Directories.
   uint32_t partition_count = 0;  // Directories. Zero if all entries are on the directory's shard.
+  // Regular files. It rises with each change of the contents or the modification time, even to equal values.
+  uint64_t modification_count = 0;
 };
 
 // Returns the st_mode value, with the type bits.

@@ -8,10 +8,8 @@ import time
 import pytest
 from known_issues import check_outcome, mark_known_issue
 from mount_support import (KERNEL_VERSION, check_libc_result, libc, mount_in_foreground,
-                           mount_without_caller_access, open_descriptor, pause_processes, requires_root,
-                           start_python)
+                           mount_without_caller_access, open_descriptor, requires_root, start_python)
 from test_mount_kernel_size import RWF_NOAPPEND
-from test_mount_write_order import EXPIRING_WRITER_SCRIPT, OPEN_RELEASE_WAIT_S
 
 
 def test_incremental_backup_sees_a_later_save(directories):
@@ -102,23 +100,3 @@ def test_offset_after_an_append_is_its_end(directories):
             os.write(descriptor, record)
         offsets = [os.lseek(descriptor, 0, os.SEEK_CUR) for descriptor in records]
     check_outcome(sorted(offsets), [5, 10])
-
-
-@pytest.mark.slow
-@mark_known_issue("the shard compares only the generation and the modification time", is_deterministic=False)
-def test_expired_write_fails_after_a_truncation_that_restores_the_time(shared_cluster, directories,
-                                                                       mount_point):
-    process = mount_in_foreground(shared_cluster, mount_point)
-    path = directories[1] / "file"
-    path.write_bytes(b"header")
-    status = path.stat()
-    with start_python(EXPIRING_WRITER_SCRIPT, mount_point / directories[0].name / "file") as writer:
-        assert writer.stdout.readline() == "opened\n"
-        print(file=writer.stdin, flush=True)
-        assert writer.stdout.readline() == "written\n"
-        with pause_processes(process.pid):
-            os.truncate(path, status.st_size)
-            os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
-            time.sleep(OPEN_RELEASE_WAIT_S)
-        writer.communicate("\n")
-    check_outcome(path.read_bytes(), b"header")

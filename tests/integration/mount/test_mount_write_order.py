@@ -283,7 +283,13 @@ def test_expired_mount_saves_only_the_files_that_nobody_has_changed(shared_clust
 @pytest.mark.slow
 def test_expired_write_fails_after_a_change_that_kept_the_saved_bytes(shared_cluster, directories,
                                                                       mount_point):
+    def truncate_and_restore_time(path):
+        status = path.stat()
+        os.truncate(path, status.st_size)
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
     changes = {"truncate": lambda path: os.truncate(path, len(b"header")),
+               "restored_time": truncate_and_restore_time,
                "empty": lambda path: path.write_bytes(b""),
                "punch": lambda path: run_program("fallocate", "--punch-hole", "-o", "6", "-l", "4", path),
                "utime": lambda path: os.utime(path, (10**9, 10**9))}
