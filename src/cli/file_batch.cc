@@ -264,10 +264,7 @@ Task<std::optional<StoreEntry>> FileBatch::resolve_operand(const Operand& operan
 Task<Status> FileBatch::visit_operands(OperandVisitor visitor, size_t max_concurrent_count) {
   TaskGroup tasks;
   while (co_await wait_for_admission()) {
-    const uint64_t batch_count = operands_.get_batch_count();
     Result<std::optional<Operand>> operand = co_await operands_.read_operand();
-    // A path must be resolved after it has arrived.
-    if (resolver_ && operands_.get_batch_count() != batch_count) resolver_->clear_cache();
     if (!operand) {
       co_await tasks.join();  // The entries before an invalid one are done.
       stop(operand.error());

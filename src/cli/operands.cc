@@ -226,7 +226,6 @@ Task<Result<std::optional<Operand>>> OperandReader::peek_operand() {
                     co_await thread_pool_.run([reader = reader_] { return reader->read_batch(); }));
     std::ranges::move(batch.operands, std::back_inserter(operands_));
     is_at_end_ = batch.is_last;
-    ++batch_count_;
   }
   co_return operands_.empty() ? std::nullopt : std::optional(operands_.front());
 }

@@ -59,8 +59,6 @@ class OperandReader {
   // These return nullopt at the end.
   Task<Result<std::optional<Operand>>> peek_operand();
   Task<Result<std::optional<Operand>>> read_operand();
-  // Rises whenever further operands arrive.
-  uint64_t get_batch_count() const { return batch_count_; }
 
   // For a PATH that is the value of another argument.
   Task<Operand> parse_operand(std::string text);
@@ -73,7 +71,6 @@ class OperandReader {
   std::shared_ptr<BlockingReader> reader_;
   std::deque<Operand> operands_;
   bool is_at_end_ = false;
-  uint64_t batch_count_ = 0;
   ThreadPool thread_pool_{1};
 };
 

@@ -1,42 +1,16 @@
 #include "cli/path_resolver.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "cli/operands.h"
 
 namespace ridge {
-namespace {
-
-constexpr size_t kMaxCachedDirectoryCount = 65536;
-constexpr Duration kCacheLifetime = 1s;
-
-}  // namespace
-
-Task<Result<InodeId>> PathResolver::resolve_directory(std::string path) {
-  if (path == "/") co_return kRootInode;
-  if (const auto found = directories_.find(path); found != directories_.end()) {
-    const std::shared_ptr<CachedDirectory> cached = found->second;
-    if (get_time() < cached->expiry_time) {
-      co_await cached->finished.wait();
-      if (cached->inode_id) co_return *cached->inode_id;
-    }
-  }
-  if (directories_.size() >= kMaxCachedDirectoryCount) directories_.clear();
-  const auto cached = directories_[path] = std::make_shared<CachedDirectory>();
-  const absl::Cleanup wake_waiters = [&] { cached->finished.set(); };
-  const Result<StoreEntry> entry = co_await resolve_entry(path, SymlinkMode::kFollow);
-  cached->inode_id = entry ? Result<InodeId>(entry->attributes.inode_id) : entry.error();
-  cached->expiry_time = entry ? get_time() + kCacheLifetime : TimePoint::min();
-  co_return *cached->inode_id;
-}
 
 Task<Result<Link>> PathResolver::resolve_link(std::string path) {
   if (path.size() > kMaxPathLength) {
     co_return make_error(ErrorCode::kNameTooLong, "the path is longer than {} bytes", kMaxPathLength);
   }
   RIDGE_CO_TRY(check_entry_path(path));
-  RIDGE_CO_ASSIGN(const InodeId directory_id, co_await resolve_directory(get_parent_prefix(path)));
-  co_return Link{directory_id, get_base_name(path)};
+  co_return co_await session_.get_client().resolve_link(session_.get_credentials(),
+                                                        get_parent_prefix(path) + get_base_name(path));
 }
 
 Task<Result<StoreEntry>> PathResolver::resolve_entry(std::string path, SymlinkMode symlink_mode) {

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <memory>
 #include <string>
 
 #include "cli/session.h"
@@ -19,8 +16,7 @@ struct StoreEntry {
   Attributes attributes;
 };
 
-// Resolves absolute paths. The inode numbers of parent directories are cached for a second, so a list of
-// files costs one lookup for each file. Last components are never cached.
+// Resolves absolute paths. Each result is current at a time during its call.
 class PathResolver {
  public:
   explicit PathResolver(Session& session) : session_(session) {}
@@ -29,19 +25,9 @@ class PathResolver {
   Task<Result<Link>> resolve_link(std::string path);
   // A trailing slash follows a symbolic link and requires a directory. `text` of the result is empty.
   Task<Result<StoreEntry>> resolve_entry(std::string path, SymlinkMode symlink_mode);
-  void clear_cache() { directories_.clear(); }
 
  private:
-  struct CachedDirectory {
-    Event finished;
-    std::optional<Result<InodeId>> inode_id;  // Empty if the lookup was cancelled.
-    TimePoint expiry_time = TimePoint::max();
-  };
-
-  Task<Result<InodeId>> resolve_directory(std::string path);
-
   Session& session_;
-  absl::flat_hash_map<std::string, std::shared_ptr<CachedDirectory>> directories_;
 };
 
 }  // namespace ridge

@@ -37,6 +37,14 @@ Task<Result<Link>> LinkResolver::resolve_link(const Credentials& credentials, co
 Task<Result<InodeId>> LinkResolver::resolve_directory(Credentials credentials, ResolutionKey key) {
   co_await yield_now();
   unstarted_resolutions_.erase(key);
+  const auto look_up = [this](const Credentials& user, Link link) {
+    return names_.lookup_entry(user, link.directory_id, std::move(link.name));
+  };
+  const std::string_view path = std::string_view(key.second).substr(0, key.second.size() - 1);
+  if (const auto entry = co_await run_on_assumed_link<InodeReply>(names_, credentials, path, look_up)) {
+    RIDGE_CO_TRY(*entry);
+    if ((*entry)->attributes.type == FileType::kDirectory) co_return (*entry)->attributes.inode_id;
+  }
   RIDGE_CO_ASSIGN(const std::optional<InodeId> directory_id,
                   co_await walk_directories(credentials, key.second));
   if (directory_id) co_return *directory_id;

@@ -12,8 +12,8 @@ namespace ridge {
 // Resolves the directories of paths. Calls for one directory share a resolution only if it starts after all
 // of them, so that each result is as current as that of its own lookups would be.
 //
-// It uses the DirectoryCache only to send the lookups of all components at once: every
-// component is still looked up, and the lookups after a wrong guess are discarded.
+// One lookup validates a path that is in the DirectoryCache. Otherwise it sends the lookups of all cached
+// components at once, and discards those after a wrong guess.
 class LinkResolver {
  public:
   explicit LinkResolver(NamespaceClient& names) : names_(names) {}
