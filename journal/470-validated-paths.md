@@ -35,10 +35,8 @@ mounts. The trade-off is clear, and epochs were not built. Parallel lookups at e
 
 ## Not done
 
-- The commands' `PathResolver` still keeps a batch's directories for 1 s without validation. A command starts with an empty cache, so its first path is a full walk.
 - With leases, a client assumes no path, because a leased answer would validate nothing.
 - The shard's table and the client's cache empty themselves at 16,384 directories. A workload with more in use refetches them.
-- `cluster_simulation --mounts` does not answer `inspect_path_call` yet, so only the integration tests cover the mount's part.
 
 ## Tests
 

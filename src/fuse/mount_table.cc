@@ -28,10 +28,13 @@ std::vector<MountPoint> read_mount_points(dev_t device_id) {
     std::string device;
     std::string root;
     std::string escaped_path;
-    std::istringstream(line) >> mount_id >> parent_id >> device >> root >> escaped_path;
+    std::string options;
+    std::istringstream(line) >> mount_id >> parent_id >> device >> root >> escaped_path >> options;
+    const std::string_view superblock_options = std::string_view(line).substr(line.rfind(' ') + 1);
+    const bool is_writable = options.starts_with("rw") && superblock_options.starts_with("rw");
     parent_ids.insert(parent_id);
     if (std::string path; device == device_name && root == "/" && absl::CUnescape(escaped_path, &path))
-      mount_points.push_back({mount_id, absl::StrSplit(path, '/', absl::SkipEmpty())});
+      mount_points.push_back({mount_id, absl::StrSplit(path, '/', absl::SkipEmpty()), is_writable});
   }
   std::erase_if(mount_points, [&](const MountPoint& point) { return parent_ids.contains(point.mount_id); });
   return mount_points;

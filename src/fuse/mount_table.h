@@ -13,6 +13,7 @@ namespace ridge {
 struct MountPoint {
   uint64_t mount_id = 0;
   std::vector<std::string> names;  // The components of its path.
+  bool is_writable = false;
 };
 
 // Lists where this process's mount namespace has the root of one file system.

@@ -96,6 +96,7 @@ std::optional<DirectoryIdentity> identify_directory(const std::string& path) {
 }
 
 std::optional<PathCall::Path> locate_path(pid_t thread_id, int descriptor, const std::string& text,
+                                          bool needs_writable_mount,
                                           const std::vector<MountPoint>& mount_points) {
   PathCall::Path path{.names = absl::StrSplit(text, '/', absl::SkipEmpty())};
   // With a trailing slash, some calls fail before the last lookup.
@@ -103,11 +104,14 @@ std::optional<PathCall::Path> locate_path(pid_t thread_id, int descriptor, const
       !std::ranges::all_of(path.names,
                            [](const std::string& name) { return validate_name(name).has_value(); }))
     return std::nullopt;
+  const auto is_usable = [&](auto point) {
+    return point != mount_points.end() && (point->is_writable || !needs_writable_mount);
+  };
   if (!text.starts_with('/')) {
     const std::optional<DirectoryIdentity> start =
         identify_directory(descriptor == AT_FDCWD ? fmt::format("/proc/{}/cwd", thread_id)
                                                   : fmt::format("/proc/{}/fd/{}", thread_id, descriptor));
-    if (!start || std::ranges::count(mount_points, start->mount_id, &MountPoint::mount_id) == 0)
+    if (!start || !is_usable(std::ranges::find(mount_points, start->mount_id, &MountPoint::mount_id)))
       return std::nullopt;
     path.start_id = InodeId{start->inode_number};
     return path;
@@ -118,7 +122,7 @@ std::optional<PathCall::Path> locate_path(pid_t thread_id, int descriptor, const
     return candidate.names.size() < path.names.size() &&
            std::equal(candidate.names.begin(), candidate.names.end(), path.names.begin());
   });
-  if (point == mount_points.end() || !own_root ||
+  if (!is_usable(point) || !own_root ||
       identify_directory(fmt::format("/proc/{}/root", thread_id)) != own_root)
     return std::nullopt;
   path.names.erase(path.names.begin(), path.names.begin() + std::ssize(point->names));
@@ -130,12 +134,16 @@ std::optional<PathCall> read_path_call(pid_t thread_id, const SystemCall& call,
                                        const CallSignature& signature,
                                        const std::vector<MountPoint>& mount_points) {
   PathCall path_call{.kind = signature.kind};
-  if (signature.open_flags_index != kNoArgument &&
-      (call.arguments[signature.open_flags_index] & O_CREAT) != 0)
-    path_call.kind = PathCallKind::kCreate;
+  const uint64_t open_flags =
+      signature.open_flags_index == kNoArgument ? 0 : call.arguments[signature.open_flags_index];
+  if ((open_flags & O_CREAT) != 0) path_call.kind = PathCallKind::kCreate;
+  // The kernel returns EROFS before the last lookup of a removal, and before the getattr of an open.
+  const bool needs_writable_mount =
+      path_call.kind != PathCallKind::kLookup || (open_flags & (O_ACCMODE | O_TRUNC)) != 0;
   const int descriptor = signature.has_descriptor ? static_cast<int>(call.arguments[0]) : AT_FDCWD;
   const std::string text = read_path(thread_id, call.arguments[signature.has_descriptor ? 1 : 0]);
-  std::optional<PathCall::Path> path = locate_path(thread_id, descriptor, text, mount_points);
+  std::optional<PathCall::Path> path =
+      locate_path(thread_id, descriptor, text, needs_writable_mount, mount_points);
   if (path && signature.ends_at_parent) path->names.pop_back();
   if (!path || path->names.empty()) return std::nullopt;
   path_call.path = std::move(*path);

@@ -13,15 +13,39 @@ namespace {
 bool reply_with_attributes(Request& request, const Attributes& attributes) {
   request.get_context().refresher.record_reported_size(attributes);
   request.get_context().special_inodes.update_attributes(attributes);
-  request.get_context().walks.record_attributes(attributes);
   return request.reply(&KernelChannel::send_attributes, attributes);
+}
+
+// Returns true for the first getattr of the directory that the thread's retry has looked up.
+bool take_getattr_of_retry(const Request& request) {
+  if (!request.is_directory_of_retry() || request.has_replied()) return false;
+  Retry retry = *request.find_retry();
+  const bool is_first = !std::exchange(retry.has_fetched_directory, true);
+  request.get_context().retries.insert(request.get_thread_id(), retry);
+  return is_first;
+}
+
+// Returns nullopt if the caller should get ESTALE, after which the kernel repeats its path lookup.
+Task<std::optional<Attributes>> find_removed_directory(Request& request, bool is_getattr_of_retry) {
+  const Attributes* recorded = request.get_context().directory_nodes.find_attributes(request.get_node_id());
+  if (recorded == nullptr) co_return std::nullopt;
+  Attributes attributes = *recorded;
+  // The stat of a path takes effect at its lookup.
+  if (!co_await request.get_inspector().is_descriptor_stat(request.get_thread_id()))
+    co_return is_getattr_of_retry ? std::optional(attributes) : std::nullopt;
+  attributes.link_count = 0;
+  co_return attributes;
 }
 
 Task<Result<Attributes>> fetch_saved_attributes(Request& request, InodeId inode_id) {
   const SpecialInodeTable& special_inodes = request.get_context().special_inodes;
+  const bool is_getattr_of_retry = take_getattr_of_retry(request);
   const bool follows_lookup = special_inodes.has_recent_lookup(inode_id);
   Result<InodeReply> result = co_await request.get_namespace().get_inode(request.get_credentials(), inode_id);
   if (result.has_error_code(ErrorCode::kStaleHandle)) {
+    if (const std::optional<Attributes> directory =
+            co_await find_removed_directory(request, is_getattr_of_retry))
+      co_return *directory;
     if (auto attributes = special_inodes.find_attributes(inode_id)) {
       // The stat of a path takes effect at its lookup, when the inode still had that name.
       if (!follows_lookup || co_await request.get_inspector().is_descriptor_stat(request.get_thread_id()))
@@ -65,10 +89,13 @@ std::optional<Attributes> make_placeholder_attributes(MountContext& context, Ino
   return context.page_cache.prepare_placeholder_reply(inode_id);
 }
 
-Task<std::optional<Attributes>> find_walked_directory(Request& request, InodeId inode_id) {
+Task<Result<std::optional<Attributes>>> find_walked_directory(Request& request, InodeId inode_id) {
   MountContext& context = request.get_context();
   if (request.has_replied() || context.refresher.is_refresh_thread(request.get_thread_id()))
-    co_return std::nullopt;
+    co_return std::optional<Attributes>();
+  const Attributes* recorded = context.directory_nodes.find_attributes(request.get_node_id());
+  if (recorded != nullptr && context.directory_refresher.is_helper_thread(request.get_thread_id()))
+    co_return std::optional(*recorded);
   const auto read_credentials = [&request] {
     return request.has_replied() ? std::nullopt : std::optional(request.get_user_credentials());
   };
@@ -76,10 +103,26 @@ Task<std::optional<Attributes>> find_walked_directory(Request& request, InodeId 
                                                   read_credentials);
 }
 
-Task<bool> can_repeat_call(Request& request) {
-  const pid_t thread_id = request.get_thread_id();
-  if (request.is_retry()) co_return false;
-  co_return (co_await request.get_inspector().inspect_path_call(thread_id)).has_value();
+// Returns once the kernel can check no older permissions of a directory than those of the result.
+Task<Result<Attributes>> fetch_checked_attributes(Request& request, InodeId inode_id, bool is_inode_locked) {
+  MountContext& context = request.get_context();
+  DirectoryNodes& nodes = context.directory_nodes;
+  const NodeId node_id = request.get_node_id();
+  while (true) {
+    const uint64_t record_count = nodes.get_record_count();
+    RIDGE_CO_ASSIGN(const Attributes attributes,
+                    co_await fetch_attributes(request, inode_id, is_inode_locked));
+    if (attributes.type != FileType::kDirectory) co_return attributes;
+    const auto is_recorded = [&] {
+      const Attributes* recorded = nodes.find_attributes(node_id);
+      return recorded == nullptr || get_permissions(*recorded) == get_permissions(attributes);
+    };
+    nodes.record_attributes(node_id, attributes, record_count);
+    if (!is_recorded()) continue;
+    if (inode_id == kRootInode) co_await context.refresher.prepare_root_reply(attributes);
+    co_await context.directory_refresher.refresh_node(node_id, request.get_thread_id());
+    if (is_recorded()) co_return attributes;
+  }
 }
 
 Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_locked) {
@@ -93,7 +136,9 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
     request.reply(&KernelChannel::send_attributes, *placeholder);
     co_return {};
   }
-  if (const std::optional<Attributes> directory = co_await find_walked_directory(request, inode_id)) {
+  RIDGE_CO_ASSIGN(const std::optional<Attributes> directory,
+                  co_await find_walked_directory(request, inode_id));
+  if (directory) {
     request.reply(&KernelChannel::send_attributes, *directory);
     co_return {};
   }
@@ -106,15 +151,17 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   if (is_inode_locked) context.page_cache.get_forced_sizes().record_locked_request(inode_id);
   const bool is_refresh = context.refresher.is_refresh_thread(thread_id);
   RIDGE_CO_ASSIGN(const Attributes attributes,
-                  co_await fetch_attributes(request, inode_id, is_inode_locked || is_refresh));
-  if (context.walks.record_attributes(attributes) && co_await can_repeat_call(request))
-    co_return Error{ErrorCode::kStalePath, "the kernel may check the directory's earlier permissions"};
+                  co_await fetch_checked_attributes(request, inode_id, is_inode_locked || is_refresh));
+  if (!is_inode_locked && !is_refresh && context.lookup_opens.has_repeated_other_permissions(attributes)) {
+    context.refresher.record_reported_size(attributes);
+    co_await context.refresher.refresh_with_timeout(inode_id);
+    context.lookup_opens.erase_repeated_permissions(inode_id);
+  }
   // This is the only request of chdir(2). A working directory must get no alias.
   if (attributes.type == FileType::kDirectory && context.directory_nodes.uses_aliases() &&
       co_await context.inspector.is_changing_directory(thread_id)) {
     context.directory_nodes.mark_as_working_directory(request.get_node_id());
   }
-  if (inode_id == kRootInode) co_await context.refresher.prepare_root_reply(attributes);
   // lseek(2) returns the kernel's size. The kernel discards this reply if it applies another one first, and
   // that one may be older.
   if (is_inode_locked && !is_refresh && context.refresher.find_reported_size(inode_id) != attributes.size &&
@@ -151,11 +198,15 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
   ForcedSizeTracker::Scope scope(context.page_cache.get_forced_sizes(), inode_id);
   RIDGE_CO_ASSIGN(const Attributes attributes, co_await change_attributes(request, inode_id, change));
   if (attributes.type == FileType::kRegular) {
+    if (change.mode || change.user_id || change.group_id)
+      context.lookup_opens.erase_repeated_permissions(inode_id);
     co_await reply_with_forced_size(
         request, scope, change.size ? ForcedReplyKind::kTruncation : ForcedReplyKind::kAttributeChange,
         attributes, change.size.value_or(0));
   } else {
-    reply_with_attributes(request, attributes);
+    reply_with_attributes(request, context.directory_nodes.record_attributes(
+                                       request.get_node_id(), attributes,
+                                       request.get_directory_record_count(), request.get_thread_id()));
   }
   co_return {};
 }

@@ -100,9 +100,9 @@ class CallerInspector {
   virtual Task<bool> is_changing_directory(pid_t thread_id) = 0;
   // True if the call repeats its path lookup once after ESTALE.
   virtual Task<bool> is_lookup_retried(pid_t thread_id) = 0;
-  virtual Task<std::optional<OpenCall>> inspect_open_call(pid_t /*thread_id*/) { co_return std::nullopt; }
+  virtual Task<std::optional<OpenCall>> inspect_open_call(pid_t thread_id) = 0;
   virtual Task<CreateCall> inspect_create_call(pid_t thread_id) = 0;
-  virtual Task<std::optional<PathCall>> inspect_path_call(pid_t /*thread_id*/) { co_return std::nullopt; }
+  virtual Task<std::optional<PathCall>> inspect_path_call(pid_t thread_id) = 0;
   virtual Task<TruncationCall> inspect_truncation_call(pid_t thread_id) = 0;
   // Returns the kernel's cached size of the file that the thread reads with sendfile(2) or splice(2). Returns
   // nullopt for a page fault or another call.

@@ -1,6 +1,7 @@
 #include "vfs/directory_nodes.h"
 
 #include "base/simulation_hooks.h"
+#include "protocol/session_messages.h"
 
 namespace ridge {
 namespace {
@@ -16,9 +17,60 @@ InodeId DirectoryNodes::get_inode_id(NodeId node_id) const {
   return is_directory_node(node_id) ? nodes_.at(node_id).inode_id : InodeId{node_id};
 }
 
-bool DirectoryNodes::has_link(const NodeLink& link, InodeId inode_id) const {
-  const auto entry = ids_by_inode_and_parent_.find({inode_id, link.parent_id});
-  return entry != ids_by_inode_and_parent_.end() && nodes_.at(entry->second).link == link;
+std::optional<NodeId> DirectoryNodes::find_node(const NodeLink& link) const {
+  const auto entry = ids_by_link_.lower_bound({link, 0});
+  const auto has_link = [&](auto other) { return other != ids_by_link_.end() && other->first == link; };
+  return has_link(entry) && !has_link(std::next(entry)) ? std::optional(entry->second) : std::nullopt;
+}
+
+std::optional<std::string> DirectoryNodes::find_path(NodeId node_id) const {
+  std::string path;
+  while (node_id != kRootNodeId) {
+    const auto entry = nodes_.find(node_id);
+    if (entry == nodes_.end() || find_node(entry->second.link) != node_id || path.size() > kMaxPathLength)
+      return std::nullopt;
+    path.insert(0, "/" + entry->second.link.name);
+    node_id = entry->second.link.parent_id;
+  }
+  return "." + path;
+}
+
+Attributes DirectoryNodes::record_attributes(NodeId node_id, const Attributes& attributes,
+                                             uint64_t record_count, pid_t setattr_thread_id) {
+  const auto entry = nodes_.find(node_id);
+  if (entry == nodes_.end()) return attributes;
+  Node& node = entry->second;
+  if (setattr_thread_id != 0) node.last_change.setattr_thread_id = setattr_thread_id;
+  if (node.attributes && get_permissions(*node.attributes) != get_permissions(attributes)) {
+    if (node.record_number > record_count) return *node.attributes;
+    ++node.last_change.number;
+    node.last_change.is_from_setattr = setattr_thread_id != 0;
+    node.is_change_pending = true;
+  }
+  node.attributes = attributes;
+  node.record_number = ++record_count_;
+  return attributes;
+}
+
+void DirectoryNodes::record_cached_attributes(NodeId node_id, const Attributes& attributes) {
+  if (Node& node = nodes_.at(node_id); !node.attributes) node.attributes = attributes;
+}
+
+const Attributes* DirectoryNodes::find_attributes(NodeId node_id) const {
+  const auto entry = nodes_.find(node_id);
+  return entry == nodes_.end() || !entry->second.attributes ? nullptr : &*entry->second.attributes;
+}
+
+std::optional<DirectoryNodes::PendingChange> DirectoryNodes::find_pending_change(NodeId node_id) const {
+  const auto entry = nodes_.find(node_id);
+  if (entry == nodes_.end() || !entry->second.is_change_pending) return std::nullopt;
+  return entry->second.last_change;
+}
+
+void DirectoryNodes::finish_change(NodeId node_id, uint64_t change_number) {
+  const auto entry = nodes_.find(node_id);
+  if (entry != nodes_.end() && entry->second.last_change.number == change_number)
+    entry->second.is_change_pending = false;
 }
 
 NodeId DirectoryNodes::add_reference(const NodeLink& link, InodeId inode_id) {

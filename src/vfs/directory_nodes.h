@@ -4,12 +4,14 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <sys/types.h>
 
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
-#include "base/ids.h"
+#include "protocol/namespace_types.h"
 #include "vfs/bounded_cache.h"
 
 namespace ridge {
@@ -21,12 +23,12 @@ inline constexpr NodeId kRootNodeId = 1;
 // A name in the kernel's directory tree.
 struct NodeLink {
   NodeLink() = default;
-  NodeLink(NodeId parent_node_id, std::string_view name)
-      : parent_id(parent_node_id), name_hash(absl::Hash<std::string_view>()(name)) {}
+  NodeLink(NodeId parent_node_id, std::string_view entry_name)
+      : parent_id(parent_node_id), name(entry_name) {}
   auto operator<=>(const NodeLink&) const = default;
 
   NodeId parent_id = 0;
-  size_t name_hash = 0;
+  std::string name;
 };
 
 // Assigns the node ids of directories (journal/260-directory-nodes.md). Any other node id is an inode id.
@@ -43,8 +45,11 @@ class DirectoryNodes {
   InodeId get_inode_id(NodeId node_id) const;
   size_t get_node_count() const { return nodes_.size(); }
 
-  // True if the kernel has the directory as `link`, so that a reply with it moves no node.
-  bool has_link(const NodeLink& link, InodeId inode_id) const;
+  // Returns nullopt unless exactly one node has `link`, so that a reply with it moves and replaces no entry.
+  std::optional<NodeId> find_node(const NodeLink& link) const;
+  // Returns the path from the root, which begins with ".", or nullopt if find_node() fails on it.
+  std::optional<std::string> find_path(NodeId node_id) const;
+  void add_reference(NodeId node_id) { ++nodes_.at(node_id).reference_count; }
   // Returns the node for a reply that names the directory as `link`. Each call adds one reference.
   NodeId add_reference(const NodeLink& link, InodeId inode_id);
   void remove_references(NodeId node_id, uint64_t count);
@@ -52,6 +57,28 @@ class DirectoryNodes {
   void record_rename(const NodeLink& source, const NodeLink& destination);
   // Call it when `link` is removed or is not a directory. Returns the nodes that had that name.
   std::vector<NodeId> remove_link(const NodeLink& link);
+
+  // The attributes in the replies.
+
+  // New permissions of a node, which the kernel may lack.
+  struct PendingChange {
+    uint64_t number = 0;
+    pid_t setattr_thread_id = 0;  // The caller of the node's last setattr.
+    bool is_from_setattr = false;
+  };
+  // Read it before a shard is asked for attributes.
+  uint64_t get_record_count() const { return record_count_; }
+  // Returns the attributes for the reply. Those are the recorded ones if they have other permissions that
+  // were recorded after `record_count`, and so may be newer. Pass `setattr_thread_id` for a setattr.
+  Attributes record_attributes(NodeId node_id, const Attributes& attributes, uint64_t record_count,
+                               pid_t setattr_thread_id = 0);
+  // For a reply from memory, which can have a new node.
+  void record_cached_attributes(NodeId node_id, const Attributes& attributes);
+  // The result is null if none are recorded, and valid until the next suspension.
+  const Attributes* find_attributes(NodeId node_id) const;
+  std::optional<PendingChange> find_pending_change(NodeId node_id) const;
+  // Call it once the kernel has the permissions of that change.
+  void finish_change(NodeId node_id, uint64_t change_number);
 
   // From now on add_reference() replaces a node that has requests, unless it has subdirectories, is open or
   // is a working directory.
@@ -81,6 +108,10 @@ class DirectoryNodes {
   struct Node {
     InodeId inode_id{};
     NodeLink link;
+    std::optional<Attributes> attributes;
+    uint64_t record_number = 0;
+    PendingChange last_change;
+    bool is_change_pending = false;
     uint64_t reference_count = 0;
     int request_count = 0;
     int open_count = 0;
@@ -102,6 +133,7 @@ class DirectoryNodes {
   // By inode, because the kernel forgets the first replacement of a node at once and looks up another.
   BoundedCache<InodeId, bool> pinned_directories_;
   NodeId last_node_id_ = kRootNodeId;
+  uint64_t record_count_ = 0;
   bool uses_aliases_ = false;
 };
 

@@ -61,12 +61,17 @@ Task<Status> handle_opendir(Request& request, InodeId inode_id, FileInfo file) {
   context.directory_nodes.add_opens(node_id, 1);
   absl::Cleanup remove_open = [&] { context.directory_nodes.add_opens(node_id, -1); };
   Credentials credentials = request.get_credentials();
-  RIDGE_CO_ASSIGN(const InodeReply reply,
-                  co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kReadAccess}));
+  Result<InodeReply> reply =
+      co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kReadAccess});
+  // The kernel has checked the mode. The listing is empty.
+  if (reply.has_error_code(ErrorCode::kStaleHandle) && request.is_directory_of_retry() &&
+      !request.has_replied())
+    reply = InodeReply{.attributes = *context.directory_nodes.find_attributes(node_id)};
+  RIDGE_CO_TRY(reply);
   credentials.is_prechecked = true;
   auto& directories = request.get_context().directories;
   file.handle_id = directories.add(
-      std::make_shared<DirectoryHandle>(std::move(credentials), inode_id, reply.attributes.parent_id));
+      std::make_shared<DirectoryHandle>(std::move(credentials), inode_id, reply->attributes.parent_id));
   if (request.reply(&KernelChannel::send_opened_file, file)) {
     std::move(remove_open).Cancel();
   } else {

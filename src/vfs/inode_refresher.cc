@@ -85,7 +85,10 @@ Task<> InodeRefresher::ensure_kernel_size(InodeId inode_id, uint64_t size, pid_t
   }
   if (find_reported_size(inode_id) == size || RIDGE_IS_BUG_PLANTED("mapping-ends-before-fstat-size"))
     co_return;
-  // The caller may hold a directory lock that the refresh needs, as link(2) does for its permission check.
+  co_await refresh_with_timeout(inode_id);
+}
+
+Task<> InodeRefresher::refresh_with_timeout(InodeId inode_id) {
   co_await with_timeout(kStatRefreshTimeout, refresh_with_permit(inode_id));
 }
 

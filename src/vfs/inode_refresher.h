@@ -84,6 +84,9 @@ class InodeRefresher {
   // if the inode has changed meanwhile. Call this before replying with `size`. It refreshes unless the kernel
   // has that size.
   Task<> ensure_kernel_size(InodeId inode_id, uint64_t size, pid_t thread_id);
+  // refresh_inode() for a getattr, whose caller may hold a directory lock that the refresh needs, as link(2)
+  // does.
+  Task<> refresh_with_timeout(InodeId inode_id);
   // Call it when a request starts that may change the size.
   void record_resize(InodeId inode_id);
 

@@ -9,9 +9,9 @@ constexpr Duration kOpenTimeout = 1s;
 }  // namespace
 
 void LookupOpens::add_open(const PendingCreates::Caller& caller, OpenCall call, uint64_t recall_count,
-                           OpenFile file) {
-  opens_.insert_or_assign(caller.thread_id,
-                          Open{caller, call, recall_count, std::move(file), get_time() + kOpenTimeout});
+                           OpenFile file, bool is_last_name) {
+  opens_.insert_or_assign(caller.thread_id, Open{caller, call, recall_count, std::move(file),
+                                                 get_time() + kOpenTimeout, is_last_name});
   if (expiry_task_.size() == 0) expiry_task_.spawn(remove_expired_opens());
 }
 
@@ -28,6 +28,11 @@ std::optional<LookupOpens::Open> LookupOpens::take_open(const PendingCreates::Ca
   const bool is_found = find_open(caller, inode_id) != nullptr;
   const auto entry = opens_.extract(caller.thread_id);
   return is_found ? std::optional(std::move(entry.mapped())) : std::nullopt;
+}
+
+bool LookupOpens::take_expected_getattr(const PendingCreates::Caller& caller, InodeId inode_id) {
+  return find_open(caller, inode_id) != nullptr &&
+         std::exchange(opens_.at(caller.thread_id).expects_getattr, false);
 }
 
 Task<> LookupOpens::remove_expired_opens() {

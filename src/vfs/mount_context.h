@@ -13,6 +13,7 @@
 #include "vfs/bounded_cache.h"
 #include "vfs/directory_nodes.h"
 #include "vfs/directory_placer.h"
+#include "vfs/directory_refresher.h"
 #include "vfs/inode_refresher.h"
 #include "vfs/kernel_channel.h"
 #include "vfs/load_recorder.h"
@@ -85,6 +86,14 @@ struct ThreadCredentials {
   TimePoint expiry_time;
 };
 
+// The kernel's only repetition of a call after ESTALE.
+struct Retry {
+  TimePoint start_time;
+  bool has_reserved_name = false;
+  NodeId directory_node_id = 0;        // Its last lookup has found this directory.
+  bool has_fetched_directory = false;  // A getattr has followed that lookup.
+};
+
 struct PrivateMountState {
   bool is_closed = false;   // False also if it cannot be opened.
   bool has_failed = false;  // It cannot be opened, so only the mount point leads to the file system.
@@ -104,6 +113,7 @@ struct MountContext {
   PageCache page_cache{client, kernel_cache, inspector, refresher, page_watchdog};
   PrivateMountState private_mount;
   DirectoryNodes directory_nodes;
+  DirectoryRefresher directory_refresher{directory_nodes, kernel_cache, inspector};
   WalkTracker walks{client, inspector, directory_nodes};
   DirectoryPlacer directory_placer{inspector};
   // The node that the reply to each thread's last request asked the kernel to move.
@@ -143,8 +153,8 @@ struct MountContext {
   BoundedCache<pid_t, ThreadCredentials> thread_credentials;
   // The replaced directory node whose open last gave each thread ESTALE.
   BoundedCache<pid_t, NodeId> refused_node_ids;
-  // When each thread last got ESTALE, after which the kernel repeats its path lookup once.
-  BoundedCache<pid_t, TimePoint> stale_error_times;
+  // That after each thread's last ESTALE.
+  BoundedCache<pid_t, Retry> retries;
   QueryService queries{client};
   LoadRecorder load_recorder{client.get_connection().get_load_reporter(), inspector};
   TimePoint next_log_time = TimePoint::min();

@@ -15,15 +15,31 @@ Task<> release_file_later(NamespaceClient& names, InodeId inode_id) {
   names.release_file(inode_id);
 }
 
-void reply_with_directory(Request& request, const Attributes& attributes, NodeId node_id) {
+void send_directory(Request& request, const Attributes& attributes, NodeId node_id) {
   MountContext& context = request.get_context();
-  context.walks.record_attributes(attributes);
-  if (!request.has_replied()) context.walks.enter_directory(request.get_thread_id(), node_id, attributes);
   EntryReply entry{attributes, node_id};
   // Before Linux 6.9 the kernel makes file handles, and the next mount uses `node_id` for another directory.
   entry.generation = static_cast<uint32_t>(absl::HashOf(attributes.inode_id));
   if (!request.reply(&KernelChannel::send_entry, entry))
     context.directory_nodes.remove_references(node_id, 1);
+}
+
+void reply_with_directory(Request& request, const Attributes& attributes, NodeId node_id) {
+  MountContext& context = request.get_context();
+  if (!request.has_replied()) context.walks.enter_directory(request.get_thread_id(), node_id, attributes);
+  send_directory(
+      request,
+      context.directory_nodes.record_attributes(node_id, attributes, request.get_directory_record_count()),
+      node_id);
+}
+
+void reply_with_cached_directory(Request& request, const Attributes& attributes, std::string_view name) {
+  MountContext& context = request.get_context();
+  const NodeId node_id =
+      context.directory_nodes.add_reference({request.get_node_id(), name}, attributes.inode_id);
+  context.directory_nodes.record_cached_attributes(node_id, attributes);
+  context.walks.enter_directory(request.get_thread_id(), node_id, attributes);
+  send_directory(request, attributes, node_id);
 }
 
 // Asks the kernel to move its node of a directory that another client moved, for the working directories
@@ -68,8 +84,12 @@ Task<Status> reply_with_entry(Request& request, const std::string& name, Result<
 // the lookup gets placeholder attributes. They expire at once, and each request on the inode still fails.
 Task<Result<InodeReply>> look_up_dangling_entry(const Request& request, const Link& link) {
   const Credentials credentials = request.get_credentials();
-  RIDGE_CO_ASSIGN(InodeReply entry,
-                  co_await request.get_namespace().lookup_entry(credentials, link.directory_id, link.name));
+  Result<InodeReply> result =
+      co_await request.get_namespace().lookup_entry(credentials, link.directory_id, link.name);
+  // The directory was empty when it was removed.
+  if (result.has_error_code(ErrorCode::kStaleHandle) && request.is_directory_of_retry())
+    co_return make_not_found_error(link.name);
+  RIDGE_CO_ASSIGN(InodeReply entry, std::move(result));
   const auto inode = co_await request.get_namespace().get_inode(credentials, entry.attributes.inode_id);
   if (!entry.is_remote || !inode.has_error_code(ErrorCode::kStaleHandle))
     co_return Error{ErrorCode::kStaleHandle, "the entry was replaced during its lookup"};
@@ -79,22 +99,46 @@ Task<Result<InodeReply>> look_up_dangling_entry(const Request& request, const Li
 
 // Another client may change a name between the kernel's lookup and its open, create or stat. The kernel
 // retries only once, so the lookup of that retry keeps its file alive, or an absent name absent.
-Task<Status> handle_repeated_lookup(Request& request, Link link) {
+Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry) {
   const CreateCall call = co_await request.get_inspector().inspect_create_call(request.get_thread_id());
+  MountContext& context = request.get_context();
+  // An unknown call may be the thread's next one, so it reserves only one name.
   const bool may_create =
-      call.open_flags || (call.has_unknown_flags && request.get_context().pending_creates.is_enabled());
+      call.open_flags ||
+      (call.has_unknown_flags && context.pending_creates.is_enabled() && !retry.has_reserved_name);
   Result<InodeReply> reply =
       co_await request.get_namespace().lookup(request.get_credentials(), link.directory_id, link.name,
                                               {.should_keep_open = true, .should_reserve_name = may_create});
+  retry.has_reserved_name |= may_create && reply.has_error_code(ErrorCode::kNotFound);
+  const bool is_directory = reply && reply->attributes.type == FileType::kDirectory;
   if (reply && reply->attributes.type == FileType::kRegular) {
     request.get_context().background_tasks.spawn(
         release_file_later(request.get_namespace(), reply->attributes.inode_id));
   }
   if (reply.has_error_code(ErrorCode::kStaleHandle)) reply = co_await look_up_dangling_entry(request, link);
-  if (!request.has_replied()) request.get_context().walks.finish_lookup(request.get_thread_id(), reply);
-  RIDGE_CO_TRY(
-      co_await request.get_context().rename_races.check_lookup(request.get_thread_id(), link, reply));
-  co_return co_await reply_with_entry(request, link.name, std::move(reply));
+  if (!request.has_replied()) context.walks.finish_lookup(request.get_thread_id(), reply);
+  Status status = co_await context.rename_races.check_lookup(request.get_thread_id(), link, reply);
+  if (status && is_directory) {
+    retry.directory_node_id =
+        context.directory_nodes.add_reference({request.get_node_id(), link.name}, reply->attributes.inode_id);
+    retry.has_fetched_directory = false;
+  }
+  if (!request.has_replied()) context.retries.insert(request.get_thread_id(), retry);
+  RIDGE_CO_TRY(status);
+  if (!is_directory) co_return co_await reply_with_entry(request, link.name, std::move(reply));
+  reply_with_directory(request, reply->attributes, retry.directory_node_id);
+  co_return {};
+}
+
+// For the helper thread of the DirectoryRefresher.
+Status reply_with_recorded_directory(Request& request, std::string_view name) {
+  DirectoryNodes& nodes = request.get_context().directory_nodes;
+  const std::optional<NodeId> node_id = nodes.find_node({request.get_node_id(), name});
+  if (!node_id) return make_not_found_error(name);
+  const Attributes attributes = *nodes.find_attributes(*node_id);
+  nodes.add_reference(*node_id);
+  send_directory(request, attributes, *node_id);
+  return {};
 }
 
 void reply_with_hidden_directory(Request& request) {
@@ -132,17 +176,22 @@ Task<Status> handle_lookup(Request& request, Link link) {
     co_return {};
   }
   if (request.has_replied()) co_return {};
+  if (context.directory_refresher.is_helper_thread(request.get_thread_id()))
+    co_return reply_with_recorded_directory(request, link.name);
   context.lookup_opens.remove_open(request.get_thread_id());
   WalkTracker::LookupPlan plan =
       context.walks.begin_lookup({request.get_thread_id(), request.get_node_id()}, link);
-  if (plan.directory)
-    co_return co_await reply_with_entry(request, link.name, InodeReply{.attributes = *plan.directory});
+  if (plan.directory) {
+    reply_with_cached_directory(request, *plan.directory, link.name);
+    co_return {};
+  }
   request.set_assumed_path(std::move(plan.assumed_path));
-  if (request.is_retry()) co_return co_await handle_repeated_lookup(request, std::move(link));
+  if (const std::optional<Retry> retry = request.find_retry())
+    co_return co_await handle_repeated_lookup(request, std::move(link), *retry);
   const Credentials credentials = request.get_credentials();
   Result<InodeReply> reply;
   if (const std::optional<OpenCall> call = co_await find_opening_call(request)) {
-    reply = co_await look_up_for_open(request, link, *call);
+    reply = co_await look_up_for_open(request, link, *call, plan.is_last_name);
   } else {
     reply = co_await context.prefetcher.lookup_entry({credentials, is_reading_files(request)}, link);
   }

@@ -263,7 +263,7 @@ Task<std::optional<OpenCall>> find_opening_call(Request& request) {
   co_return may_open_file ? call : std::nullopt;
 }
 
-Task<Result<InodeReply>> look_up_for_open(Request& request, Link link, OpenCall call) {
+Task<Result<InodeReply>> look_up_for_open(Request& request, Link link, OpenCall call, bool is_last_name) {
   MountContext& context = request.get_context();
   const uint64_t recall_count = context.page_cache.get_recall_count();
   std::optional<OpenFile> file;
@@ -271,7 +271,8 @@ Task<Result<InodeReply>> look_up_for_open(Request& request, Link link, OpenCall 
       request.get_credentials(), std::move(link), call.flags & O_ACCMODE, file);
   // After an interruption the thread may be in its next call.
   if (file && !request.has_replied())
-    context.lookup_opens.add_open(identify_caller(request), call, recall_count, std::move(*file));
+    context.lookup_opens.add_open(identify_caller(request), call, recall_count, std::move(*file),
+                                  is_last_name);
   co_return reply;
 }
 
@@ -279,8 +280,8 @@ Task<std::optional<Attributes>> find_opened_attributes(Request& request, InodeId
   MountContext& context = request.get_context();
   const PendingCreates::Caller caller = identify_caller(request);
   const std::shared_ptr<FileHandle> created_handle = take_created_handle(context, caller.thread_id, inode_id);
-  if (!created_handle && context.lookup_opens.find_open(caller, inode_id) == nullptr &&
-      context.pending_creates.find_create(inode_id, caller) == nullptr)
+  const bool follows_lookup = context.lookup_opens.take_expected_getattr(caller, inode_id);
+  if (!created_handle && !follows_lookup && context.pending_creates.find_create(inode_id, caller) == nullptr)
     co_return std::nullopt;
   const std::optional<OpenCall> call = co_await context.inspector.inspect_open_call(caller.thread_id);
   if (!call) co_return std::nullopt;
@@ -288,7 +289,7 @@ Task<std::optional<Attributes>> find_opened_attributes(Request& request, InodeId
   const LookupOpens::Open* open = context.lookup_opens.find_open(caller, inode_id);
   const PendingCreates::Create* create = context.pending_creates.find_create(inode_id, caller);
   std::optional<Attributes> attributes;
-  if (open != nullptr && open->call == *call) {
+  if (follows_lookup && open != nullptr && open->call == *call) {
     attributes = open->file.get_cached_attributes();
   } else if (created_handle && (call->flags & O_CREAT) != 0) {
     attributes = created_handle->file.get_cached_attributes();
@@ -300,8 +301,10 @@ Task<std::optional<Attributes>> find_opened_attributes(Request& request, InodeId
   // These are older than the request, so the kernel would apply them over those of a newer reply.
   if (!attributes || context.refresher.has_reported_other_permissions(*attributes) ||
       (context.page_cache.is_open(inode_id) &&
-       context.refresher.find_reported_size(inode_id) != attributes->size))
+       context.refresher.find_reported_size(inode_id) != attributes->size) ||
+      context.lookup_opens.has_repeated_other_permissions(*attributes))
     co_return std::nullopt;
+  context.lookup_opens.record_repeated_permissions(*attributes);
   co_return attributes;
 }
 
@@ -312,8 +315,8 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
   const pid_t thread_id = request.get_thread_id();
   const uint64_t recall_count = context.page_cache.get_recall_count();
   // The kernel repeats a call only once, however long that takes.
-  const bool may_be_retry = context.stale_error_times.find(thread_id) != nullptr;
-  context.stale_error_times.erase(thread_id);
+  const bool may_be_retry = context.retries.find(thread_id) != nullptr;
+  context.retries.erase(thread_id);
   std::optional<OpenFile> deferred_file = flags ? defer_create(request, link, *flags, mode) : std::nullopt;
   if (const auto inode_id = flags && !may_be_retry && !deferred_file
                                 ? request.get_namespace().take_reserved_id(link)

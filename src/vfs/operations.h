@@ -14,8 +14,8 @@ Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope,
 
 // Returns the caller's open(2), if a lookup that finds a regular file should also open it.
 Task<std::optional<OpenCall>> find_opening_call(Request& request);
-// NamespaceClient::lookup_entry() for such a `call`.
-Task<Result<InodeReply>> look_up_for_open(Request& request, Link link, OpenCall call);
+// NamespaceClient::lookup_entry() for such a `call`. `is_last_name` is that of WalkTracker::LookupPlan.
+Task<Result<InodeReply>> look_up_for_open(Request& request, Link link, OpenCall call, bool is_last_name);
 // For a getattr. Returns the attributes with which the caller's present open(2) has opened the file.
 Task<std::optional<Attributes>> find_opened_attributes(Request& request, InodeId inode_id);
 // Handles a FUSE_MKNOD that an open may follow. `flags` are as in PendingCreates::Create.

@@ -62,13 +62,19 @@ void Request::resolve_node_move() {
   context_.moving_node_ids.erase(thread_id_);
 }
 
-bool Request::is_retry() const {
-  const TimePoint* stale_error_time = context_.stale_error_times.find(thread_id_);
-  return stale_error_time != nullptr && get_time() - *stale_error_time < kRetryTime;
+std::optional<Retry> Request::find_retry() const {
+  const Retry* retry = context_.retries.find(thread_id_);
+  if (retry == nullptr || get_time() - retry->start_time >= kRetryTime) return std::nullopt;
+  return *retry;
+}
+
+bool Request::is_directory_of_retry() const {
+  const std::optional<Retry> retry = find_retry();
+  return retry && retry->directory_node_id == node_id_;
 }
 
 void Request::record_stale_error() {
-  context_.stale_error_times.insert(thread_id_, get_time());
+  context_.retries.insert(thread_id_, {get_time()});
   context_.walks.exclude_retry(thread_id_);
 }
 

@@ -33,7 +33,12 @@ class Request final : private InterruptHandler {
   // get_credentials() has it from now on.
   void set_assumed_path(std::vector<PathStep> path) { assumed_path_ = std::move(path); }
   // True if the thread has just had ESTALE, so that the kernel may not repeat its call again.
-  bool is_retry() const;
+  bool is_retry() const { return find_retry().has_value(); }
+  std::optional<Retry> find_retry() const;
+  // True if the thread's retry has found the request's directory. Its removal is then no reason for ESTALE.
+  bool is_directory_of_retry() const;
+  // Returns DirectoryNodes::get_record_count() at the start of the request.
+  uint64_t get_directory_record_count() const { return directory_record_count_; }
   bool has_replied() const { return request_ == nullptr; }
 
   // Calls a send function of the channel. Returns false if the kernel did not get the reply.
@@ -101,6 +106,7 @@ class Request final : private InterruptHandler {
   std::shared_ptr<LoadRecorder::Caller> load_caller_;  // Null if the request does not count as load.
   std::vector<PathStep> assumed_path_;
   TimePoint start_time_ = get_time();
+  const uint64_t directory_record_count_ = context_.directory_nodes.get_record_count();
   uint64_t read_bytes_ = 0;
   uint64_t written_bytes_ = 0;
   Kind kind_ = Kind::kChange;

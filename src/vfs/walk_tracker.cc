@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
+
 namespace ridge {
 namespace {
 
@@ -61,11 +63,26 @@ bool WalkTracker::admits_caller(const Walk& walk, size_t name_index, const Attri
   return has_mode_bits(walk.credentials, directory, kExecuteAccess);
 }
 
-std::optional<Attributes> WalkTracker::use_attributes(const Walk& walk, size_t name_index, InodeId inode_id) {
-  const CachedDirectory* cached = directories_.find(inode_id);
-  if (cached == nullptr || !admits_caller(walk, name_index, cached->attributes)) return std::nullopt;
-  cached->use_time = get_time();
-  return cached->attributes;
+std::optional<Attributes> WalkTracker::use_attributes(const Walk& walk, size_t name_index,
+                                                      NodeId node_id) const {
+  const Attributes* directory = nodes_.find_attributes(node_id);
+  if (directory == nullptr || nodes_.find_pending_change(node_id) ||
+      !admits_caller(walk, name_index, *directory))
+    return std::nullopt;
+  return *directory;
+}
+
+Task<Result<std::optional<Attributes>>> WalkTracker::repeat_attributes(pid_t thread_id, Walk& walk) {
+  std::optional<Attributes> directory = use_attributes(walk, walk.name_index, walk.node_id);
+  // The id of a thread that was killed during its walk can be reused.
+  if (directory && get_permissions(*directory) == get_permissions(walk.directory) &&
+      get_time() - walk.step_time < kReplyDeliveryTime)
+    co_return directory;
+  const PathCall call = walk.call;
+  walk.stage = Stage::kUnknown;
+  if (std::exchange(walk.needs_validation, false) && co_await inspector_.inspect_path_call(thread_id) == call)
+    co_return Error{ErrorCode::kStalePath, "a directory of the path has changed during the walk"};
+  co_return std::optional<Attributes>();
 }
 
 void WalkTracker::add_step(Walk& walk, NodeId node_id, const Attributes& directory, std::string name) {
@@ -83,7 +100,7 @@ std::optional<Attributes> WalkTracker::begin_path(Walk& walk, NodeId node_id, In
   if (path.start_id != inode_id || path.names.size() > kMaxPathStepCount ||
       (inode_id != kRootInode && client_.get_role() == Role::kUser))
     return std::nullopt;
-  std::optional<Attributes> directory = use_attributes(walk, 0, inode_id);
+  std::optional<Attributes> directory = use_attributes(walk, 0, node_id);
   if (!directory) return std::nullopt;
   add_step(walk, node_id, *directory, {});
   walk.needs_validation = true;
@@ -91,31 +108,34 @@ std::optional<Attributes> WalkTracker::begin_path(Walk& walk, NodeId node_id, In
   return directory;
 }
 
-Task<std::optional<Attributes>> WalkTracker::handle_getattr(Thread thread, InodeId inode_id,
-                                                            CredentialsReader read_credentials) {
-  if (client_.get_namespace().get_leases().is_enabled()) co_return std::nullopt;
+Task<Result<std::optional<Attributes>>> WalkTracker::handle_getattr(Thread thread, InodeId inode_id,
+                                                                    CredentialsReader read_credentials) {
+  const std::optional<Attributes> unknown;
+  if (client_.get_namespace().get_leases().is_enabled()) co_return unknown;
   Stage stage = Stage::kUnknown;
   if (Walk* walk = find_walk(thread.id)) {
     stage = walk->stage;
     const bool is_same_node = walk->node_id == thread.node_id;
-    // The id of a thread that was killed during its walk can be reused.
-    const bool is_recent = get_time() - walk->step_time < kReplyDeliveryTime;
-    if (stage == Stage::kEntered && is_same_node) {
-      walk->stage = Stage::kSearched;
-      co_return is_recent ? std::optional(walk->directory) : std::nullopt;
-    }
     // open(2) checks the write permission before the lookup that its create begins with.
     const bool may_precede_create = is_same_node && walk->call.kind == PathCallKind::kCreate;
-    if (stage == Stage::kSearched && may_precede_create && is_at_last_name(*walk))
-      co_return is_recent ? std::optional(walk->directory) : std::nullopt;
+    if ((stage == Stage::kEntered && is_same_node) ||
+        (stage == Stage::kSearched && may_precede_create && is_at_last_name(*walk))) {
+      walk->stage = Stage::kSearched;
+      co_return co_await repeat_attributes(thread.id, *walk);
+    }
     // It does so also after the failed revalidation of a cached name, and then stays in the same directory.
     if (stage == Stage::kFinished && may_precede_create && walk->needs_validation && walk->name_index > 0)
-      co_return std::nullopt;
+      co_return unknown;
     walk->needs_validation = false;
     walk->stage = Stage::kUnknown;
-    if (std::exchange(walk->untracked_node_id, 0) == thread.node_id) co_return std::nullopt;
+    if (std::exchange(walk->untracked_node_id, 0) == thread.node_id) co_return unknown;
   }
-  if (directories_.find(inode_id) == nullptr) co_return std::nullopt;
+  if (nodes_.find_attributes(thread.node_id) == nullptr) co_return unknown;
+  co_return co_await begin_call(thread, inode_id, stage, std::move(read_credentials));
+}
+
+Task<std::optional<Attributes>> WalkTracker::begin_call(Thread thread, InodeId inode_id, Stage stage,
+                                                        CredentialsReader read_credentials) {
   std::optional<PathCall> call = co_await inspector_.inspect_path_call(thread.id);
   std::optional<Credentials> credentials = call ? read_credentials() : std::nullopt;
   Walk& walk = get_walk(thread.id);
@@ -127,7 +147,7 @@ Task<std::optional<Attributes>> WalkTracker::handle_getattr(Thread thread, Inode
   if (stage == Stage::kFinished && *call == walk.call && call->kind != PathCallKind::kLookup &&
       walk.parent_id == inode_id) {
     walk.stage = Stage::kFinished;
-    co_return use_attributes(walk, walk.call.path.names.size() - 1, inode_id);
+    co_return use_attributes(walk, walk.call.path.names.size() - 1, thread.node_id);
   }
   walk.call = std::move(*call);
   walk.steps.clear();
@@ -156,16 +176,19 @@ WalkTracker::LookupPlan WalkTracker::begin_lookup(Thread thread, const Link& lin
     const std::optional<InodeId> inode_id =
         client_.get_namespace().get_directories().find_directory(link.directory_id, link.name);
     // The kernel would move a directory back to an outdated name, and a failed validation does not undo that.
-    const bool is_in_kernel = inode_id && nodes_.has_link({thread.node_id, link.name}, *inode_id);
+    const std::optional<NodeId> node_id = nodes_.find_node({thread.node_id, link.name});
+    const bool is_in_kernel = node_id && nodes_.get_inode_id(*node_id) == inode_id;
     if (auto directory =
-            is_in_kernel ? use_attributes(*walk, walk->name_index + 1, *inode_id) : std::nullopt) {
-      walk->needs_validation = true;
+            is_in_kernel ? use_attributes(*walk, walk->name_index + 1, *node_id) : std::nullopt) {
+      walk->needs_validation = !RIDGE_IS_BUG_PLANTED("cached-directory-not-validated");
       return {.directory = directory};
     }
   } else if (walk->stage != Stage::kFinished) {
     walk->stage = Stage::kUnknown;
   }
-  return {.assumed_path = walk->needs_validation ? walk->steps : std::vector<PathStep>()};
+  return {.assumed_path = walk->needs_validation ? walk->steps : std::vector<PathStep>(),
+          .is_last_name = walk->stage == Stage::kFinished && walk->node_id == thread.node_id &&
+                          walk->call.path.names.back() == link.name};
 }
 
 void WalkTracker::finish_lookup(pid_t thread_id, const Result<InodeReply>& reply) {
@@ -191,16 +214,6 @@ void WalkTracker::enter_directory(pid_t thread_id, NodeId node_id, const Attribu
   const std::string& name = walk->call.path.names[walk->name_index++];
   add_step(*walk, node_id, attributes, name);
   walk->stage = admits_caller(*walk, walk->name_index, attributes) ? Stage::kEntered : Stage::kUnknown;
-}
-
-bool WalkTracker::record_attributes(const Attributes& attributes) {
-  if (attributes.type != FileType::kDirectory) return false;
-  const CachedDirectory* cached = directories_.find(attributes.inode_id);
-  const bool is_displaced = cached != nullptr && cached->use_time > get_time() - kReplyDeliveryTime &&
-                            get_permissions(cached->attributes) != get_permissions(attributes);
-  directories_.insert(attributes.inode_id,
-                      {attributes, cached == nullptr ? TimePoint::min() : cached->use_time});
-  return is_displaced;
 }
 
 void WalkTracker::exclude_retry(pid_t thread_id) {

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "client/client.h"
-#include "vfs/bounded_cache.h"
 #include "vfs/caller_inspector.h"
 #include "vfs/directory_nodes.h"
 
@@ -31,6 +30,7 @@ class WalkTracker {
   struct LookupPlan {
     std::optional<Attributes> directory;  // The reply, if it comes from memory.
     std::vector<PathStep> assumed_path;   // For the shard otherwise.
+    bool is_last_name = false;            // It is known to be the last component of the call's path.
   };
 
   // Returns nullopt if the thread no longer waits for the reply.
@@ -40,8 +40,9 @@ class WalkTracker {
       : client_(client), inspector_(inspector), nodes_(nodes) {}
 
   // Call it for each getattr. Returns the reply if the request is a permission check that memory can answer.
-  Task<std::optional<Attributes>> handle_getattr(Thread thread, InodeId inode_id,
-                                                 CredentialsReader read_credentials);
+  // Returns kStalePath if the kernel must not check the directory, because it has reached it from memory.
+  Task<Result<std::optional<Attributes>>> handle_getattr(Thread thread, InodeId inode_id,
+                                                         CredentialsReader read_credentials);
   // The next three are only for a thread that still waits for the reply.
   // Call it for each lookup, and finish_lookup() with the result of a shard.
   LookupPlan begin_lookup(Thread thread, const Link& link);
@@ -49,9 +50,6 @@ class WalkTracker {
   // Call it before each reply that names a directory as `node_id`.
   void enter_directory(pid_t thread_id, NodeId node_id, const Attributes& attributes);
 
-  // Call it with a directory's attributes from its shard. Returns true if the kernel has just got other
-  // permissions from memory. Such a reply makes it discard those to earlier requests.
-  bool record_attributes(const Attributes& attributes);
   // Call it when the thread gets ESTALE. The kernel repeats a call only once.
   void exclude_retry(pid_t thread_id);
 
@@ -86,11 +84,6 @@ class WalkTracker {
     TimePoint exclusion_end_time = TimePoint::min();
   };
 
-  struct CachedDirectory {
-    Attributes attributes;
-    mutable TimePoint use_time = TimePoint::min();
-  };
-
   Walk* find_walk(pid_t thread_id);
   Walk& get_walk(pid_t thread_id);
   static bool is_excluded(Walk& walk, const PathCall& call);
@@ -99,12 +92,14 @@ class WalkTracker {
   static bool admits_caller(const Walk& walk, size_t name_index, const Attributes& directory);
   static void add_step(Walk& walk, NodeId node_id, const Attributes& directory, std::string name);
   std::optional<Attributes> begin_path(Walk& walk, NodeId node_id, InodeId inode_id);
-  std::optional<Attributes> use_attributes(const Walk& walk, size_t name_index, InodeId inode_id);
+  std::optional<Attributes> use_attributes(const Walk& walk, size_t name_index, NodeId node_id) const;
+  Task<Result<std::optional<Attributes>>> repeat_attributes(pid_t thread_id, Walk& walk);
+  Task<std::optional<Attributes>> begin_call(Thread thread, InodeId inode_id, Stage stage,
+                                             CredentialsReader read_credentials);
 
   Client& client_;
   CallerInspector& inspector_;
   const DirectoryNodes& nodes_;
-  BoundedCache<InodeId, CachedDirectory> directories_;
   // A running thread's walk is never evicted, because it may await its validation.
   absl::node_hash_map<pid_t, Walk> walks_;
   size_t max_walk_count_ = 0;

@@ -3,13 +3,13 @@
 import errno
 import os
 import subprocess
+import threading
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 from harness import wait_until
-from known_issues import check_outcome, mark_known_issue
 from mount_support import Directories, expect_error, open_descriptor, requires_root
 from test_mount_permission_changes import USER_ID, switch_user
 
@@ -203,15 +203,44 @@ def test_stat_of_a_former_path_keeps_the_working_directory(directories, monkeypa
     assert Path.cwd() == directories[0] / new_name / "output"
 
 
-@mark_known_issue("the kernel fails the call before any request validates the cached directories")
-def test_removed_directory_gives_enoent_on_a_read_only_mount(start_cluster):
+@pytest.mark.parametrize("name", ["unlink", "rmdir", "rename", "mkdir", "create", "open with O_TRUNC"])
+def test_removed_directory_gives_enoent_on_a_read_only_mount(start_cluster, name):
     cluster = start_cluster(storage_count=1)
     cluster.run("mkdir", "-p", "ridge:/first/second")
     cluster.write_file("/first/second/file", b"")
-    path = cluster.mount("-o", "ro") / "first/second/file"
+    path = cluster.mount("-o", "ro") / "first/second"
     for _ in range(3):
-        path.stat()
+        (path / "file").stat()
     cluster.run("rm", "-r", "ridge:/first")
-    with pytest.raises(OSError) as error:
-        path.unlink()
-    check_outcome(error.value.errno, errno.ENOENT)
+    with expect_error(errno.ENOENT):
+        CALLS[name](path)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("call", [os.stat, os.listdir, lambda path: (path / "absent").exists()],
+                         ids=["stat", "listdir", "stat of an absent name"])
+def test_directory_that_is_being_replaced_gives_no_estale(directories, call):
+    (directories[0] / "current").mkdir()
+    errors = []
+
+    def call_once():
+        try:
+            call(directories[1] / "current")
+        except OSError as error:
+            errors.append(error)
+
+    def replace_directory():
+        for _ in range(300):
+            (directories[0] / "next").mkdir()
+            (directories[0] / "next").rename(directories[0] / "current")
+
+    replacer = threading.Thread(target=replace_directory)
+    replacer.start()
+    while replacer.is_alive():
+        # A new thread has had no earlier ESTALE.
+        callers = [threading.Thread(target=call_once) for _ in range(4)]
+        for caller in callers:
+            caller.start()
+        for caller in callers:
+            caller.join()
+    assert errors == []

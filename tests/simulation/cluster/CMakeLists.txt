@@ -158,6 +158,8 @@ ridge_add_planted_bug_test(target-index-omits-group "hidden loss|no convergence|
 ridge_add_planted_bug_test(writer-resync-ignores-later-writes "stale read|two versions|wrong mirror")
 
 # Past bugs of the mount.
+ridge_add_planted_bug_test(cached-directory-not-validated "stale path" --mounts)
+ridge_add_planted_bug_test(directory-permissions-not-refreshed "stale mode" --mounts)
 ridge_add_planted_bug_test(link-lowers-kernel-size "stale size" --mounts)
 ridge_add_planted_bug_test(mapping-ends-before-fstat-size "stale size" --mounts)
 ridge_add_planted_bug_test(moved-directory-keeps-node "stale path" --mounts)

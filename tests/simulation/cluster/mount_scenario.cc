@@ -157,8 +157,9 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name)
   CO_ASSERT_ASSIGN(const auto client,
                    co_await Client::connect({.connection = cluster.get_connection_options()}));
   const std::array all_workloads = {make_mount_path_workload(scenario), make_mount_rename_workload(scenario),
-                                    make_mount_contents_workload(scenario)};
-  const std::array<std::vector<size_t>, 5> index_sets = {{{0}, {0, 1}, {2}, {2}, {0, 1, 2}}};
+                                    make_mount_contents_workload(scenario),
+                                    make_mount_mode_workload(scenario)};
+  const std::array<std::vector<size_t>, 5> index_sets = {{{0}, {0, 1, 3}, {2}, {2}, {0, 1, 2}}};
   std::vector<MountWorkload*> workloads;
   for (const size_t index : draw_element(index_sets)) {
     workloads.push_back(all_workloads.at(index).get());

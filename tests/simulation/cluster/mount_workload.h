@@ -24,6 +24,8 @@ class MountWorkload : public Workload {
 
 // Walks paths while other mounts and clients rename, replace, remove and chmod their directories.
 std::unique_ptr<MountWorkload> make_mount_path_workload(const Scenario& scenario);
+// Checks permissions while clients change the mode.
+std::unique_ptr<MountWorkload> make_mount_mode_workload(const Scenario& scenario);
 // Lets mounts and clients race for the rename of one name.
 std::unique_ptr<MountWorkload> make_mount_rename_workload(const Scenario& scenario);
 // Reads the sizes, bytes and mapped pages of open files that other mounts and clients change.

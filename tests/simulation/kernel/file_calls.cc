@@ -39,6 +39,11 @@ Task<Result<Attributes>> Thread::fstat(const File& file) {
   co_return co_await fetch_attributes(*file.entry->inode);
 }
 
+Task<Status> Thread::fchdir(const File& directory) {
+  const auto scope = enter_call();
+  co_return co_await check_permission(*directory.entry->inode, X_OK);
+}
+
 // fuse_file_llseek() returns the cached size, whether or not the kernel has applied the reply.
 Task<Result<uint64_t>> Thread::seek_to_end(const File& file) {
   const auto scope = enter_call();

@@ -43,7 +43,16 @@ class SimulatedInspector final : public CallerInspector {
   Task<bool> is_lookup_retried(pid_t thread_id) override {
     co_return get_call(thread_id).kind == kStat || get_call(thread_id).kind == kOpen;
   }
+  // All calls have the same registers, which is the worst case.
+  Task<std::optional<OpenCall>> inspect_open_call(pid_t thread_id) override {
+    const SystemCall call = get_call(thread_id);
+    co_return call.kind == kOpen ? std::optional(OpenCall{call.open_flags}) : std::nullopt;
+  }
   Task<CreateCall> inspect_create_call(pid_t thread_id) override;
+  Task<std::optional<PathCall>> inspect_path_call(pid_t thread_id) override {
+    co_await yield_now();
+    co_return get_call(thread_id).path_call;
+  }
   Task<TruncationCall> inspect_truncation_call(pid_t thread_id) override {
     co_return get_call(thread_id).kind == kFtruncate ? TruncationCall::kFtruncate : TruncationCall::kUnknown;
   }

@@ -1,3 +1,4 @@
+#include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
 #include "simulation/cluster/hooks.h"
@@ -7,11 +8,24 @@ namespace ridge::kernel {
 
 using enum SystemCall::Kind;
 
+namespace {
+
+// ProcInspector::inspect_path_call().
+std::optional<PathCall> describe_path_call(PathCallKind kind, const std::string& path,
+                                           bool ends_at_parent = false) {
+  PathCall call{kind, {kRootInode, absl::StrSplit(path, '/', absl::SkipEmpty())}};
+  if (path.ends_with('/') || std::ranges::count(call.path.names, ".") > 0) return std::nullopt;
+  if (ends_at_parent) call.path.names.pop_back();
+  return call.path.names.empty() ? std::nullopt : std::optional(call);
+}
+
+}  // namespace
+
 template <typename Function, typename... Arguments>
 std::invoke_result_t<Function, Thread&, Arguments&...> Thread::run_with_retry(SystemCall call,
                                                                               Function attempt,
                                                                               Arguments... arguments) {
-  const auto scope = enter_call(call);
+  const auto scope = enter_call(std::move(call));
   may_retry_ = true;
   auto result = co_await (this->*attempt)(arguments...);
   if (!result.has_error_code(ErrorCode::kStaleHandle) || !may_retry_) co_return result;
@@ -20,7 +34,8 @@ std::invoke_result_t<Function, Thread&, Arguments&...> Thread::run_with_retry(Sy
 }
 
 Task<Result<Attributes>> Thread::stat(std::string path, bool should_synchronize) {
-  return run_with_retry({kStat}, &Thread::try_stat, std::move(path), should_synchronize);
+  return run_with_retry({kStat, 0, describe_path_call(PathCallKind::kLookup, path)}, &Thread::try_stat, path,
+                        should_synchronize);
 }
 
 Task<Result<Attributes>> Thread::try_stat(const std::string& path, bool should_synchronize) {
@@ -30,7 +45,8 @@ Task<Result<Attributes>> Thread::try_stat(const std::string& path, bool should_s
 }
 
 Task<Status> Thread::access(std::string path, uint32_t mask) {
-  return run_with_retry({kAccess}, &Thread::try_access, std::move(path), mask);
+  return run_with_retry({kAccess, 0, describe_path_call(PathCallKind::kLookup, path)}, &Thread::try_access,
+                        path, mask);
 }
 
 Task<Status> Thread::try_access(const std::string& path, uint32_t mask) {
@@ -39,7 +55,8 @@ Task<Status> Thread::try_access(const std::string& path, uint32_t mask) {
 }
 
 Task<Status> Thread::chmod(std::string path, uint32_t mode) {
-  return run_with_retry({}, &Thread::try_chmod, std::move(path), mode);
+  return run_with_retry({.path_call = describe_path_call(PathCallKind::kLookup, path)}, &Thread::try_chmod,
+                        path, mode);
 }
 
 Task<Status> Thread::try_chmod(const std::string& path, uint32_t mode) {
@@ -49,7 +66,9 @@ Task<Status> Thread::try_chmod(const std::string& path, uint32_t mode) {
 }
 
 Task<Status> Thread::mkdir(std::string path, uint32_t mode) {
-  return run_with_retry({}, &Thread::try_mkdir, std::move(path), mode);
+  return run_with_retry(
+      {.path_call = describe_path_call(PathCallKind::kLookup, path, /*ends_at_parent=*/true)},
+      &Thread::try_mkdir, path, mode);
 }
 
 Task<Status> Thread::try_mkdir(const std::string& path, uint32_t mode) {
@@ -87,11 +106,13 @@ Task<Status> Thread::try_link(const std::string& path, const std::string& new_pa
 }
 
 Task<Status> Thread::unlink(std::string path) {
-  return run_with_retry({}, &Thread::try_remove, std::move(path), /*is_directory=*/false);
+  return run_with_retry({.path_call = describe_path_call(PathCallKind::kRemove, path)}, &Thread::try_remove,
+                        path, /*is_directory=*/false);
 }
 
 Task<Status> Thread::rmdir(std::string path) {
-  return run_with_retry({}, &Thread::try_remove, std::move(path), /*is_directory=*/true);
+  return run_with_retry({.path_call = describe_path_call(PathCallKind::kRemove, path)}, &Thread::try_remove,
+                        path, /*is_directory=*/true);
 }
 
 Task<Status> Thread::try_remove(const std::string& path, bool is_directory) {
@@ -161,7 +182,8 @@ Task<Status> Thread::rename_locked(const Name& source, const Name& destination) 
 }
 
 Task<Result<File>> Thread::open(std::string path, int flags, uint32_t mode) {
-  return run_with_retry({kOpen, flags}, &Thread::try_open, std::move(path), flags, mode);
+  const PathCallKind kind = (flags & O_CREAT) != 0 ? PathCallKind::kCreate : PathCallKind::kLookup;
+  return run_with_retry({kOpen, flags, describe_path_call(kind, path)}, &Thread::try_open, path, flags, mode);
 }
 
 Task<Result<File>> Thread::try_open(const std::string& path, int flags, uint32_t mode) {

@@ -16,6 +16,7 @@ struct SystemCall {
 
   Kind kind = Kind::kOther;
   int open_flags = 0;
+  std::optional<PathCall> path_call;
 };
 
 // A thread of a program, or a helper thread of the mount. Its functions are system calls, which run one at a
@@ -29,6 +30,7 @@ class Thread {
   ~Thread() { kernel_.threads.erase(id_); }
 
   pid_t get_id() const { return id_; }
+  uint32_t get_user_id() const { return user_id_; }
   void set_user_id(uint32_t user_id) { user_id_ = user_id; }
   const SystemCall& get_system_call() const { return call_; }
   // True while it has a reply that it has not applied.
@@ -52,6 +54,8 @@ class Thread {
 
   Task<Status> close(File file);
   Task<Result<Attributes>> fstat(const File& file);
+  // It only checks the search permission.
+  Task<Status> fchdir(const File& directory);
   Task<Result<uint64_t>> seek_to_end(const File& file);
   Task<Result<std::string>> pread(const File& file, uint64_t offset, size_t size);
   // With O_APPEND it ignores `offset`.
@@ -79,7 +83,7 @@ class Thread {
   Task<Result<Reply>> wait_for_reply(NodeId node_id, Connection::StartFunction start);
   // Spans a system call until the result is destroyed.
   [[nodiscard]] auto enter_call(SystemCall call = {}) {
-    call_ = call;
+    call_ = std::move(call);
     return absl::Cleanup([this] { kernel_.cache.evict_inodes(); });
   }
   template <typename Function, typename... Arguments>
