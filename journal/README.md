@@ -167,6 +167,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [431](431-recovery-needs-the-secret.md) Recovery needs the cluster secret
 - [436](436-earlier-contents.md) Who may read earlier contents
 - [550](550-masked-reads.md) Masked reads, and a `chmod` beside unsynced writes
+- [551](551-acls.md) POSIX ACLs
 
 ## Commands, libraries and packages
 

@@ -12,6 +12,6 @@ For root without CAP_FSETID, the mount clears the set-id bits that it knows of.
 
 **Open.** A caller outside the mount's PID namespace has thread id 0, and FUSE sends no capabilities.
 
-**Test.** `test_mount_capabilities.py`, `Permissions.LinuxCapabilityCoversOnlyMappedOwners`.
+**Test.** `test_mount_capabilities.py`, `PermissionRules.LinuxCapabilityCoversOnlyMappedOwners`.
 
 **Cost.** One `capget` for each request of a user other than root, and two reads of /proc if it has such capabilities. The wire format of credentials has changed.

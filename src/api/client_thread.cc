@@ -73,7 +73,6 @@ void save_writes_at_exit() {
 ClientThread::ClientThread(uint64_t write_buffer_bytes)
     : process_id_(::getpid()),
       credentials_(get_process_credentials()),
-      umask_(get_process_umask()),
       write_buffer_bytes_(write_buffer_bytes) {
   // The new thread inherits the mask, so the application's signal handlers never run on it.
   sigset_t all_signals;

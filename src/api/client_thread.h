@@ -41,7 +41,6 @@ class ClientThread {
   static bool have_all_stopped();
   bool is_running() const { return !is_inherited() && !have_all_stopped(); }
   const Credentials& get_credentials() const { return credentials_; }
-  uint32_t apply_umask(uint32_t mode) const { return mode & 07777 & ~umask_; }
   uint64_t get_write_buffer_bytes() const { return write_buffer_bytes_; }
   // For the loop thread only.
   Client& get_client() { return *client_; }
@@ -63,7 +62,6 @@ class ClientThread {
 
   const pid_t process_id_;
   const Credentials credentials_;
-  const uint32_t umask_;
   const uint64_t write_buffer_bytes_;
   RealRuntime runtime_;
   std::unique_ptr<Client> client_;

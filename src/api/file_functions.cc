@@ -136,15 +136,13 @@ int ridge_open(ridge_client* client, const char* path, int flags, uint32_t mode,
   }
   return create_file(client, path, flags, file, [&](const ridge_file& new_file) {
     ClientThread& thread = *client->thread;
-    return thread.get_client().open_file(thread.get_credentials(), new_file.path, flags,
-                                         thread.apply_umask(mode));
+    return thread.get_client().open_file(thread.get_credentials(), new_file.path, flags, mode);
   });
 }
 
 int ridge_open_unnamed(ridge_client* client, const char* path, uint32_t mode, ridge_file** file) {
-  return create_file(client, path, O_RDWR, file, [&](ridge_file& new_file) {
-    return open_unnamed_file(new_file, client->thread->apply_umask(mode));
-  });
+  return create_file(client, path, O_RDWR, file,
+                     [&](ridge_file& new_file) { return open_unnamed_file(new_file, mode); });
 }
 
 int ridge_publish(ridge_file* file) {

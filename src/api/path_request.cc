@@ -105,8 +105,7 @@ Status validate_request(const ridge_request& request) {
 
 Task<Status> create_parents(ClientThread& thread, const std::string& path) {
   RIDGE_CO_TRY(co_await make_directories(thread.get_client().get_namespace(), thread.get_credentials(),
-                                         "/" + path.substr(0, path.rfind('/') + 1),
-                                         thread.apply_umask(0777)));
+                                         "/" + path.substr(0, path.rfind('/') + 1), 0777));
   co_return {};
 }
 
@@ -198,7 +197,7 @@ template <typename Contents>
 Task<Status> PathRequest::put_file(ClientThread& thread, const std::string& path, Contents contents) {
   const PutOptions options{
       .create_mode = has_flag(RIDGE_EXCLUSIVE) ? CreateMode::kExclusive : CreateMode::kOpenExisting,
-      .mode = thread.apply_umask(request_.mode == 0 ? 0666 : request_.mode)};
+      .mode = request_.mode == 0 ? 0666 : request_.mode};
   Client& client = thread.get_client();
   Result<Attributes> stored = co_await client.put_file(thread.get_credentials(), path, contents, options);
   if (stored.has_error_code(ErrorCode::kNotFound) && has_flag(RIDGE_CREATE_PARENTS)) {
@@ -289,7 +288,7 @@ Task<Status> PathRequest::list_directory(ClientThread& thread) {
 Task<Status> PathRequest::make_directory(ClientThread& thread) {
   Client& client = thread.get_client();
   const Credentials& credentials = thread.get_credentials();
-  const uint32_t mode = thread.apply_umask(request_.mode == 0 ? 0777 : request_.mode);
+  const uint32_t mode = request_.mode == 0 ? 0777 : request_.mode;
   if (has_flag(RIDGE_CREATE_PARENTS)) {
     RIDGE_CO_ASSIGN(Attributes created,
                     co_await make_directories(client.get_namespace(), credentials, path_, mode));

@@ -96,6 +96,7 @@ Task<Status> connect_and_compare(std::string config_path, BackupArguments argume
 
 std::string format_change(const FileChange& change, bool is_json) {
   const std::optional<Permissions>& permissions = change.permissions;
+  const std::string acl = permissions ? format_acls(*permissions) : "";
   if (is_json) {
     Json row{{"path", change.path}, {"change", change.kind}};
     if (permissions) {
@@ -103,12 +104,14 @@ std::string format_change(const FileChange& change, bool is_json) {
       row["uid"] = permissions->user_id;
       row["gid"] = permissions->group_id;
     }
+    if (!acl.empty()) row["acl"] = acl;
     return format_json(row);
   }
   const std::string values = permissions ? fmt::format(" {:04o} {}:{}", permissions->mode,
                                                        permissions->user_id, permissions->group_id)
                                          : "";
-  return escape_for_terminal(fmt::format("{}{} ridge:{}", change.kind, values, change.path));
+  return escape_for_terminal(
+      fmt::format("{}{}{}{} ridge:{}", change.kind, values, acl.empty() ? "" : " ", acl, change.path));
 }
 
 Result<ExitCode> run_diff(const GlobalOptions& global, const BackupArguments& arguments) {

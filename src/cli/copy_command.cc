@@ -20,10 +20,14 @@ void add_copy_command(CommandLine& command_line) {
   add_file_options(command, *arguments, kOptions);
   command.get_option("PATH")->description(
       "SOURCE... DESTINATION: ridge:/path, a local path, or - for stdin or stdout");
-  command.add_flag("-p,--preserve", arguments->should_preserve, "Preserve modes and modification times");
+  command.add_flag("-p,--preserve", arguments->should_preserve,
+                   "Preserve modes, ACLs and modification times");
   command.add_flag_callback(
-      "-a,--archive", [arguments] { arguments->is_recursive = arguments->should_preserve = true; },
-      "The same as -r -p");
+      "-a,--archive",
+      [arguments] {
+        arguments->is_recursive = arguments->should_preserve = arguments->should_archive = true;
+      },
+      "Like -r -p, and also preserve owners, hard links and extended attributes");
   command.add_flag("-n,--no-clobber", arguments->should_keep_existing,
                    "Skip files that exist at the destination");
   command.add_flag("-T,--no-target-directory", arguments->is_destination_exact,

@@ -55,6 +55,7 @@ std::string format_mode(const Attributes& attributes) {
     if ((attributes.mode & (04000 >> index)) != 0)
       execute_letter = (execute_letter == 'x' ? "sst" : "SST")[index];
   }
+  if (!attributes.acl_entries.empty() || attributes.default_acl) text += '+';
   return text;
 }
 
@@ -83,6 +84,7 @@ Json convert_entry_to_json(const StoreEntry& entry, const std::string& symlink_t
                  {"atime", format_utc_time(attributes.access_time)},
                  {"mtime", format_utc_time(attributes.modification_time)},
                  {"ctime", format_utc_time(attributes.change_time)}};
+  if (const std::string acl = format_acls(get_permissions(attributes)); !acl.empty()) object["acl"] = acl;
   if (attributes.type == FileType::kSymlink) object["target"] = symlink_target;
   return object;
 }

@@ -48,7 +48,7 @@ Task<Status> create_file(FileBatch& batch, const MirrorArguments& arguments, con
         co_await session.get_namespace().create({.header = {.credentials = session.get_credentials()},
                                                  .directory_id = link.directory_id,
                                                  .name = std::move(link.name),
-                                                 .mode = 0666 & ~session.get_umask(),
+                                                 .mode = 0666,
                                                  .policy = policy}));
   }
   batch.get_report().add_success(get_file_name(operand), "created with " + format_policy(policy));

@@ -30,7 +30,7 @@ struct PolicyArguments : FileArguments {
 
 Task<Status> make_directory(FileBatch& batch, const MkdirArguments& arguments, const Operand& operand) {
   Session& session = batch.get_session();
-  const uint32_t mode = 0777 & ~session.get_umask();
+  const uint32_t mode = 0777;
   const bool needs_lookup =
       arguments.is_dry_run || (arguments.should_create_parents && !operand.has_store_prefix());
   if (needs_lookup && co_await batch.find_entry(remove_trailing_slash(operand), SymlinkMode::kNoFollow)) {

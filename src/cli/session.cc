@@ -70,7 +70,6 @@ Session::Session(std::unique_ptr<Client> client, const ConnectionOptions& option
     : client_(std::move(client)),
       connect_timeout_(options.connect_timeout),
       credentials_(get_command_credentials(options.key.identity)),
-      umask_(get_process_umask()),
       file_admin_(client_->get_shard_caller(), credentials_) {}
 
 Task<Status> Session::check_reachability() {

@@ -33,7 +33,6 @@ class Session {
   ClusterConnection& get_connection() { return client_->get_connection(); }
   FileAdmin& get_file_admin() { return file_admin_; }
   const Credentials& get_credentials() const { return credentials_; }
-  uint32_t get_umask() const { return umask_; }
 
   // Succeeds if the root group answers within the connect timeout.
   Task<Status> check_reachability();
@@ -44,7 +43,6 @@ class Session {
   std::unique_ptr<Client> client_;
   Duration connect_timeout_;
   Credentials credentials_;
-  uint32_t umask_;
   FileAdmin file_admin_;
 };
 

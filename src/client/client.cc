@@ -324,12 +324,14 @@ std::optional<OpenFile> Client::defer_create(const Credentials& credentials, con
                                              uint32_t mode) {
   ClientContext& context = implementation_->context;
   const Attributes* directory = context.names.get_leases().find_exclusive_directory(credentials, link);
-  if (directory == nullptr || (mode & ~ACCESSPERMS) != 0 || !validate_name(link.name)) return std::nullopt;
+  if (directory == nullptr || directory->default_acl || (mode & ~ACCESSPERMS) != 0 ||
+      !validate_name(link.name))
+    return std::nullopt;
   const std::optional<InodeId> inode_id = context.names.take_reserved_id(link);
   if (!inode_id) return std::nullopt;
   const WallTime now = get_runtime().get_wall_time();
   InodeReply reply{.attributes = {.inode_id = *inode_id,
-                                  .mode = mode,
+                                  .mode = mode & ~credentials.umask,
                                   .user_id = credentials.user_id,
                                   .group_id = (directory->mode & S_ISGID) != 0 ? directory->group_id
                                                                                : credentials.group_id,

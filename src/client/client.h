@@ -64,7 +64,7 @@ class Client {
   Task<Result<Link>> resolve_link(Credentials credentials, std::string path);
 
   // Open files. `flags` are those of open(2), of which the access mode, O_TRUNC, O_CREAT and O_EXCL matter.
-  // For O_APPEND, call OpenFile::append(). The caller has applied its umask to `mode`.
+  // For O_APPEND, call OpenFile::append(). `mode` is before the umask.
 
   Task<Result<OpenFile>> open_file(Credentials credentials, InodeId inode_id, int flags);
   // `reserved_id` is that of CreateRequest.

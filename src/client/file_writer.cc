@@ -25,10 +25,9 @@ Task<Result<ChangeContentsReply>> send_attribute_change(ShardCaller& caller, Set
   RIDGE_CO_ASSIGN(const InodeReply reply,
                   co_await caller.send_mutation(get_shard_id(request.inode_id), request));
   const AttributeChange& change = request.change;
-  co_return ChangeContentsReply{
-      .attributes = reply.attributes,
-      .is_invalidation_pending =
-          reply.is_invalidation_pending && (change.size || change.mode || change.user_id || change.group_id)};
+  co_return ChangeContentsReply{.attributes = reply.attributes,
+                                .is_invalidation_pending = reply.is_invalidation_pending &&
+                                                           (change.size || change.changes_permissions())};
 }
 
 bool is_from_mapping(WriteSource source) {

@@ -4,10 +4,7 @@
 
 namespace ridge {
 
-// Returns the effective user and groups of this process.
+// Returns the effective user, the groups and the umask of this process.
 Credentials get_process_credentials();
-
-// Returns the umask. Unlike umask(2) it never changes it, so it is safe while other threads create files.
-uint32_t get_process_umask();
 
 }  // namespace ridge

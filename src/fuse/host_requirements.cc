@@ -21,7 +21,8 @@ constexpr uint32_t kMinMinorVersion = 35;
 // With FUSE_ATOMIC_O_TRUNC the kernel would zero its size at a time that the mount cannot observe.
 // With FUSE_AUTO_INVAL_DATA a stat(2) after this mount's own write would detach pinned pages.
 constexpr uint64_t kRequiredFlags = FUSE_ASYNC_DIO | FUSE_POSIX_LOCKS | FUSE_BIG_WRITES | FUSE_FLOCK_LOCKS |
-                                    FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_MAX_PAGES;
+                                    FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV | FUSE_MAX_PAGES |
+                                    FUSE_POSIX_ACL | FUSE_DONT_MASK;
 // FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6.
 constexpr uint64_t kDirectIoAllowMmap = uint64_t{1} << 36;
 // FUSE_NO_EXPORT_SUPPORT of Linux 6.9. A file handle holds a node id, which a directory does not keep.

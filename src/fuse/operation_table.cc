@@ -18,8 +18,9 @@ void dispatch_request(fuse_req_t request, fuse_ino_t node,
                       void (Dispatcher::*start)(const KernelRequest&, Parameters...),
                       std::type_identity_t<Parameters>... arguments) {
   const fuse_ctx& caller = *fuse_req_ctx(request);
-  (get_session(request).get_dispatcher().*start)({request, node, caller.pid, caller.uid, caller.gid},
-                                                 std::forward<Parameters>(arguments)...);
+  (get_session(request).get_dispatcher().*start)(
+      {request, node, caller.pid, caller.uid, caller.gid, caller.umask},
+      std::forward<Parameters>(arguments)...);
 }
 
 void add_name_operations(fuse_lowlevel_ops& operations) {

@@ -27,7 +27,9 @@ Attributes get_attributes(const Inode& inode) {
       .device_number = inode.device_number,
       .modification_count = inode.modification_count,
   };
+  attributes.acl_entries = inode.acl_entries;
   if (const std::optional<DirectoryState>& directory = inode.directory) {
+    attributes.default_acl = inode.default_acl;
     attributes.link_count =
         directory->partition_count > 0 ? 1 : static_cast<uint32_t>(2 + directory->subdirectory_count);
     attributes.parent_id = get_parent_id(inode);

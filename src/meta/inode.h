@@ -47,6 +47,8 @@ struct Inode {
   // UINT64_MAX if another session had it open then, because any later commit may hold writes from before.
   Generation disclosed_generation = 0;
   uint64_t modification_count = 0;  // See Attributes.
+  AclEntries acl_entries;
+  std::optional<Acl> default_acl;  // Directories only.
 };
 
 // Returns the directory of the first name, or `former_directory_id`. The root is its own parent.

@@ -35,27 +35,33 @@ bool has_linux_capability(const Caller& caller, const Subject& subject, int capa
 // The message has no name, which the caller might not be allowed to see. The client adds the path.
 // `Subject` is Inode or Attributes.
 template <typename Subject>
-Status check_mode_bits(const Caller& caller, const Subject& subject, AccessMask access) {
+Status check_permissions(const Caller& caller, const Subject& subject, AccessMask access) {
   const Credentials& credentials = caller.credentials;
   if (credentials.is_prechecked) return {};
-  AccessMask granted = subject.mode;
+  const bool is_directory = subject.type == FileType::kDirectory;
+  AccessMask denied_access = find_denied_access(credentials, get_permissions(subject), access);
+  if (denied_access == 0) return {};
   if (has_linux_capability(caller, subject, CAP_DAC_OVERRIDE)) {
-    const bool is_executable =
-        subject.type == FileType::kDirectory || (subject.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
-    granted = kReadAccess | kWriteAccess | (is_executable ? kExecuteAccess : 0);
-  } else if (credentials.user_id == subject.user_id) {
-    granted >>= 6;
-  } else if (is_group_member(caller, subject.group_id)) {
-    granted >>= 3;
+    const bool is_executable = is_directory || (subject.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+    denied_access &= is_executable ? 0 : kExecuteAccess;
   }
   if (has_linux_capability(caller, subject, CAP_DAC_READ_SEARCH) && (access & kWriteAccess) == 0)
-    granted |= kReadAccess | (subject.type == FileType::kDirectory ? kExecuteAccess : 0);
-  if ((access & ~granted & S_IRWXO) == 0) return {};
-  const bool is_directory = subject.type == FileType::kDirectory;
+    denied_access &= is_directory ? 0 : kExecuteAccess;
+  if (denied_access == 0) return {};
   return make_error(ErrorCode::kPermissionDenied,
-                    "permission denied: uid {} lacks {} permission on the {} (owner {}:{}, mode {:04o})",
-                    credentials.user_id, format_access(access & ~granted, is_directory),
-                    is_directory ? "directory" : "file", subject.user_id, subject.group_id, subject.mode);
+                    "permission denied: uid {} lacks {} permission on the {} (owner {}:{}, mode {:04o}{})",
+                    credentials.user_id, format_access(denied_access, is_directory),
+                    is_directory ? "directory" : "file", subject.user_id, subject.group_id, subject.mode,
+                    subject.acl_entries.empty() ? "" : ", with an ACL");
+}
+
+Result<std::optional<Acl>> decode_new_acl(const std::optional<std::string>& value, const Inode& inode) {
+  if (!value) return std::nullopt;
+  if (inode.type == FileType::kSymlink) return Error{ErrorCode::kUnsupported, "a symbolic link has no ACL"};
+  RIDGE_ASSIGN(std::optional<Acl> acl, decode_acl_xattr(*value));
+  if (!acl || acl->entries.size() <= kMaxNamedAclEntryCount + 1) return acl;
+  return make_error(ErrorCode::kNoSpace, "an ACL names {} users and groups; the limit is {}",
+                    acl->entries.size() - 1, kMaxNamedAclEntryCount);
 }
 
 void clear_set_id_bits(const Caller& caller, Inode& inode) {
@@ -88,7 +94,8 @@ Status check_attribute_change(const Caller& caller, const AttributeChange& chang
   RIDGE_TRY(check_ownership_change(caller, change, inode));
   const bool has_explicit_time = (change.access_time && change.access_time->time) ||
                                  (change.modification_time && change.modification_time->time);
-  if (change.mode || change.policy || has_explicit_time) RIDGE_TRY(check_owner(caller, inode));
+  if (change.mode || change.access_acl || change.default_acl || change.policy || has_explicit_time)
+    RIDGE_TRY(check_owner(caller, inode));
   if (change.size) {
     return change.is_open_for_writing ? check_content_access(caller, inode, kWriteAccess)
                                       : check_access(caller, inode, kWriteAccess);
@@ -105,7 +112,8 @@ Caller make_caller(const Identity& identity, const Credentials& asserted_credent
   if (identity.role != Role::kUser) return {.credentials = asserted_credentials, .key_id = identity.key_id};
   return {.credentials = {.user_id = identity.user_id,
                           .group_id = identity.group_ids.empty() ? kOverflowId : identity.group_ids.front(),
-                          .supplementary_group_ids = identity.group_ids},
+                          .supplementary_group_ids = identity.group_ids,
+                          .umask = asserted_credentials.umask},
           .is_user_key = true,
           .key_id = identity.key_id,
           .secret_generation = identity.secret_generation};
@@ -127,11 +135,11 @@ bool is_group_member(const Caller& caller, uint32_t group_id) {
 }
 
 Status check_access(const Caller& caller, const Inode& inode, AccessMask access) {
-  return check_mode_bits(caller, inode, access);
+  return check_permissions(caller, inode, access);
 }
 
 Status check_access(const Caller& caller, const Attributes& attributes, AccessMask access) {
-  return check_mode_bits(caller, attributes, access);
+  return check_permissions(caller, attributes, access);
 }
 
 Status check_content_access(const Caller& caller, const Inode& inode, AccessMask access) {
@@ -162,7 +170,15 @@ void set_initial_ownership(const Caller& caller, const Attributes& directory, ui
   const bool inherits_group = (directory.mode & S_ISGID) != 0;
   inode.user_id = caller.credentials.user_id;
   inode.group_id = inherits_group ? directory.group_id : caller.credentials.group_id;
-  inode.mode = inode.type == FileType::kSymlink ? ACCESSPERMS : mode & ALLPERMS;
+  if (inode.type == FileType::kSymlink) {
+    inode.mode = ACCESSPERMS;
+  } else if (const std::optional<Acl>& acl = directory.default_acl) {
+    inode.mode = mode & (acl->mode | S_ISUID | S_ISGID | S_ISVTX);
+    inode.acl_entries = acl->entries;
+    if (inode.type == FileType::kDirectory) inode.default_acl = acl;
+  } else {
+    inode.mode = mode & ALLPERMS & ~(caller.credentials.umask & ACCESSPERMS);
+  }
   if (inode.type == FileType::kDirectory) {
     inode.mode = (inode.mode & (ACCESSPERMS | S_ISVTX)) | (inherits_group ? S_ISGID : 0);
   } else if (!has_linux_capability(caller, directory, CAP_FSETID) &&
@@ -176,13 +192,22 @@ Status apply_attribute_change(const Caller& caller, const AttributeChange& chang
   if (change.policy && !inode.directory) {
     return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory, so it has no policy", inode.id);
   }
+  RIDGE_ASSIGN(const std::optional<Acl> access_acl, decode_new_acl(change.access_acl, inode));
+  RIDGE_ASSIGN(const std::optional<Acl> default_acl, decode_new_acl(change.default_acl, inode));
+  if (default_acl && !inode.directory) {
+    return make_error(ErrorCode::kPermissionDenied, "inode {} is not a directory, so it has no default ACL",
+                      inode.id);
+  }
   RIDGE_TRY(check_attribute_change(caller, change, inode));
   if (change.size) record_content_change(caller, now, inode);
   if (should_clear_set_id_bits(caller, change, inode)) clear_set_id_bits(caller, inode);
   inode.user_id = change.user_id.value_or(inode.user_id);
   inode.group_id = change.group_id.value_or(inode.group_id);
-  if (change.mode) {
-    inode.mode = *change.mode & ALLPERMS;
+  if (change.access_acl) inode.acl_entries = access_acl.value_or(Acl()).entries;
+  if (change.default_acl) inode.default_acl = default_acl;
+  if (change.mode || access_acl) {
+    inode.mode = change.mode.value_or(inode.mode) & ALLPERMS;
+    if (access_acl) inode.mode = (inode.mode & ~uint32_t{ACCESSPERMS}) | access_acl->mode;
     if (!has_linux_capability(caller, inode, CAP_FSETID) && !is_group_member(caller, inode.group_id))
       inode.mode &= ~uint32_t{S_ISGID};
   }
@@ -197,12 +222,6 @@ Status apply_attribute_change(const Caller& caller, const AttributeChange& chang
 WallTime select_modification_time(const Caller& caller, const Inode& inode,
                                   std::optional<WallTime> requested_time, WallTime now) {
   return requested_time && check_owner(caller, inode) ? *requested_time : now;
-}
-
-bool may_add_readers(const DirectoryPermissions& before, const DirectoryPermissions& after) {
-  constexpr uint32_t kReadBits = S_IRGRP | S_IROTH;
-  if ((before.mode & kReadBits) == kReadBits) return false;
-  return (after.mode & ~before.mode & kReadBits) != 0 || after.group_id != before.group_id;
 }
 
 uint32_t get_mode_for_generation(const Inode& inode, Generation generation, bool is_open) {

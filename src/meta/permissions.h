@@ -25,7 +25,7 @@ Identity make_capability_holder(const Caller& caller);
 bool is_privileged(const Caller& caller);
 bool is_group_member(const Caller& caller, uint32_t group_id);
 
-// Checks the mode bits. Returns kPermissionDenied.
+// Checks the mode bits and the ACL. Returns kPermissionDenied.
 Status check_access(const Caller& caller, const Inode& inode, AccessMask access);
 Status check_access(const Caller& caller, const Attributes& attributes, AccessMask access);
 // For reading or writing the contents of a file that the caller has opened, possibly before its mode changed.
@@ -38,16 +38,16 @@ bool may_act_as_owner(const Caller& caller, const Attributes& attributes);
 // True if the directory is sticky, so that the caller may only remove or replace its own entries.
 bool is_removal_restricted(const Caller& caller, const Inode& directory);
 
-// Sets the owner and mode of a new inode, whose type is set, with the rules of set-group-id directories.
+// Sets the owner, mode and ACLs of a new inode, whose type is set, with the rules of set-group-id
+// directories, default ACLs and the umask.
 void set_initial_ownership(const Caller& caller, const Attributes& directory, uint32_t mode, Inode& inode);
-// Checks the rules of chmod(2), chown(2), truncate(2) and utimensat(2), and applies all of `change` but the
-// size. After an error `inode` is unchanged.
+// Checks the rules of chmod(2), chown(2), truncate(2), utimensat(2) and acl(5), and applies all of `change`
+// but the size. After an error `inode` is unchanged.
 Status apply_attribute_change(const Caller& caller, const AttributeChange& change, WallTime now,
                               Inode& inode);
 // Returns `requested_time` if it is set and `caller` may set the inode's times, and otherwise `now`.
 WallTime select_modification_time(const Caller& caller, const Inode& inode,
                                   std::optional<WallTime> requested_time, WallTime now);
-bool may_add_readers(const DirectoryPermissions& before, const DirectoryPermissions& after);
 // Returns the mode for a file that gets the contents which `inode` had at `generation`. It gives them to no
 // user who has gained access since. While `inode` is open, unsynced writes may have overwritten its present
 // contents.

@@ -14,14 +14,6 @@ namespace ridge {
 
 inline constexpr uint32_t kChangeLogCopyCount = 3;
 
-struct Permissions {
-  uint32_t mode = 0;
-  uint32_t user_id = 0;
-  uint32_t group_id = 0;
-
-  bool operator==(const Permissions&) const = default;
-};
-
 // An inode after a change.
 struct InodeChange {
   InodeId inode_id{};

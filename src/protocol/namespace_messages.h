@@ -134,7 +134,7 @@ struct CreateRequest {
   std::string name;
   CreateMode create_mode = CreateMode::kExclusive;
   FileType type = FileType::kRegular;
-  uint32_t mode = 0;  // The caller has applied its umask.
+  uint32_t mode = 0;  // Before the umask, or the directory's default ACL.
   OpenOptions open;   // A new file is opened whatever its mode. The reply has no chunks.
   bool should_truncate = false;
   std::optional<FileWrite> contents;  // The whole file. Applying it to an existing file empties that first.

@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/units.h"
 #include "layout/policy.h"
+#include "protocol/acl.h"
 
 namespace ridge {
 
@@ -34,12 +35,6 @@ enum class FileType : uint8_t {
   kBlockDevice,
 };
 
-// A bit mask, with the values of access(2).
-using AccessMask = uint32_t;
-inline constexpr AccessMask kExecuteAccess = 1;
-inline constexpr AccessMask kWriteAccess = 2;
-inline constexpr AccessMask kReadAccess = 4;
-
 struct Attributes {
   InodeId inode_id{};
   FileType type = FileType::kRegular;
@@ -59,6 +54,8 @@ struct Attributes {
   uint32_t partition_count = 0;  // Directories. Zero if all entries are on the directory's shard.
   // Regular files. It rises with each change of the contents or the modification time, even to equal values.
   uint64_t modification_count = 0;
+  AclEntries acl_entries;
+  std::optional<Acl> default_acl;  // Directories.
 };
 
 // Returns the st_mode value, with the type bits.
@@ -95,6 +92,12 @@ struct AttributeChange {
   // With `policy`: the directory keeps its mirror count and parity, or its sync mode.
   bool should_keep_mirrors = false;
   bool should_keep_sync_mode = false;
+  // Values of the extended attributes. An empty one removes the ACL. The access ACL overrides the low 9 bits
+  // of `mode`.
+  std::optional<std::string> access_acl;
+  std::optional<std::string> default_acl;
+
+  bool changes_permissions() const { return mode || user_id || group_id || access_acl || default_acl; }
 };
 
 // One name of an inode.

@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "protocol/acl.h"
 #include "rpc/message.h"
 #include "runtime/runtime.h"
 
@@ -60,25 +61,11 @@ struct LinuxCapabilities {
   bool operator==(const LinuxCapabilities&) const = default;
 };
 
-struct DirectoryPermissions {
-  uint32_t mode = 0;
-  uint32_t user_id = 0;
-  uint32_t group_id = 0;
-
-  bool operator==(const DirectoryPermissions&) const = default;
-};
-
-// `Subject` is Attributes or Inode.
-template <typename Subject>
-DirectoryPermissions get_permissions(const Subject& directory) {
-  return {directory.mode, directory.user_id, directory.group_id};
-}
-
 // A directory that a client has entered without a lookup.
 struct PathStep {
   InodeId directory_id{};
   std::string name;  // In the previous step's directory. Empty for the directory at which a path starts.
-  std::optional<DirectoryPermissions> permissions;  // Set if the client has used them.
+  std::optional<Permissions> permissions;  // Set if the client has used them.
 };
 
 inline constexpr size_t kMaxPathStepCount = 128;
@@ -96,6 +83,7 @@ struct Credentials {
   // transaction that each step is current and that the user may search it. A user key's paths start at the
   // root.
   std::vector<PathStep> assumed_path;
+  uint32_t umask = 0;  // For a new inode in a directory without a default ACL.
 
   // Compares what decides permissions.
   bool operator==(const Credentials& other) const {

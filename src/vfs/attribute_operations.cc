@@ -198,8 +198,7 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
   ForcedSizeTracker::Scope scope(context.page_cache.get_forced_sizes(), inode_id);
   RIDGE_CO_ASSIGN(const Attributes attributes, co_await change_attributes(request, inode_id, change));
   if (attributes.type == FileType::kRegular) {
-    if (change.mode || change.user_id || change.group_id)
-      context.lookup_opens.erase_repeated_permissions(inode_id);
+    if (change.changes_permissions()) context.lookup_opens.erase_repeated_permissions(inode_id);
     co_await reply_with_forced_size(
         request, scope, change.size ? ForcedReplyKind::kTruncation : ForcedReplyKind::kAttributeChange,
         attributes, change.size.value_or(0));
@@ -257,7 +256,7 @@ Task<Status> handle_statfs(Request& request, InodeId inode_id) {
   co_return {};
 }
 
-// `ls -l` and execve(2) ask for ACLs and security labels, which are refused without a round trip.
+// `ls -l` and execve(2) ask for security labels, which are refused without a round trip.
 Status check_xattr_namespace(std::string_view name) {
   if (name.starts_with("user.") || name.starts_with("trusted.")) return {};
   return Error{ErrorCode::kUnsupported, "only the user and trusted namespaces of attributes are supported"};
@@ -272,6 +271,42 @@ void reply_with_xattr_bytes(Request& request, std::string_view bytes, size_t cap
   } else {
     request.reply(&KernelChannel::send_bytes, bytes);
   }
+}
+
+Task<Status> handle_get_acl(Request& request, InodeId inode_id, std::string name, size_t capacity) {
+  request.mark_as_repeatable();
+  MountContext& context = request.get_context();
+  // A refresh must not depend on a shard.
+  const bool is_refresh = context.refresher.is_refresh_thread(request.get_thread_id()) ||
+                          context.directory_refresher.is_helper_thread(request.get_thread_id());
+  std::optional<Acl> acl;
+  if (const Permissions* cached =
+          is_refresh ? context.acls.find_last(inode_id) : context.acls.find_current(inode_id)) {
+    acl = find_acl(*cached, name);
+  } else if (is_refresh) {
+    // The kernel then checks the mode bits, and caches no ACL.
+    request.reply(&KernelChannel::send_status, EAGAIN);
+    co_return {};
+  } else {
+    RIDGE_CO_ASSIGN(const Attributes attributes, co_await fetch_saved_attributes(request, inode_id));
+    acl = find_acl(get_permissions(attributes), name);
+  }
+  if (!acl) co_return Error{ErrorCode::kNoAttribute, "the inode has no such ACL"};
+  reply_with_xattr_bytes(request, encode_acl_xattr(acl), capacity);
+  co_return {};
+}
+
+Task<Status> handle_set_acl(Request& request, InodeId inode_id, std::string name, std::string value) {
+  MountContext& context = request.get_context();
+  AttributeChange change;
+  (name == kAccessAclName ? change.access_acl : change.default_acl) = std::move(value);
+  // As for a change of mode.
+  co_await context.page_cache.write_back_pages(inode_id);
+  RIDGE_CO_ASSIGN(const Attributes attributes, co_await change_attributes(request, inode_id, change));
+  context.directory_nodes.record_attributes(request.get_node_id(), attributes,
+                                            request.get_directory_record_count());
+  context.acls.record_attributes(attributes);
+  co_return {};
 }
 
 Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string name, size_t capacity) {
@@ -390,7 +425,15 @@ void Dispatcher::start_statfs(const KernelRequest& request) {
 }
 
 void Dispatcher::start_getxattr(const KernelRequest& request, const char* name, size_t capacity) {
-  start_request(request, handle_getxattr, to_inode_id(request.node_id), name, capacity);
+  const InodeId inode_id = to_inode_id(request.node_id);
+  if (!is_acl_name(name)) return start_request(request, handle_getxattr, inode_id, name, capacity);
+  // This is part of each path walk through another user's directory.
+  if (const Permissions* cached = context_.acls.find_current(inode_id);
+      cached != nullptr && !find_acl(*cached, name)) {
+    context_.channel.send_status(request.handle, ENODATA);
+    return;
+  }
+  start_request(request, handle_get_acl, inode_id, name, capacity);
 }
 
 void Dispatcher::start_listxattr(const KernelRequest& request, size_t capacity) {
@@ -399,6 +442,8 @@ void Dispatcher::start_listxattr(const KernelRequest& request, size_t capacity) 
 
 void Dispatcher::start_setxattr(const KernelRequest& request, const char* name,
                                 std::optional<std::string> value, int flags) {
+  if (is_acl_name(name))
+    return start_request(request, handle_set_acl, to_inode_id(request.node_id), name, value.value_or(""));
   start_request(request, handle_setxattr, to_inode_id(request.node_id), name, std::move(value), flags);
 }
 

@@ -107,7 +107,7 @@ Task<> InodeRefresher::prepare_root_reply(const Attributes& attributes) {
   co_await with_timeout(
       kRootRefreshTimeout,
       kernel_cache_.access_path(HelperPool::kRefresh, "./.", PathAccess::kLookUp, attempt->thread_id));
-  if (Permissions(attributes) == Permissions(root_attributes_.value_or(attributes)))
+  if (get_permissions(attributes) == get_permissions(root_attributes_.value_or(attributes)))
     is_root_outdated_ = false;
 }
 
@@ -311,11 +311,12 @@ Task<Result<Attributes>> InodeRefresher::handle_refresh_lookup(std::string name,
 
 void InodeRefresher::record_reported_size(const Attributes& attributes) {
   if (attributes.inode_id == kRootInode) {
-    is_root_outdated_ |= Permissions(attributes) != Permissions(root_attributes_.value_or(attributes));
+    is_root_outdated_ |=
+        get_permissions(attributes) != get_permissions(root_attributes_.value_or(attributes));
     root_attributes_ = attributes;
   }
   if (attributes.type != FileType::kRegular) return;
-  reported_permissions_.insert(attributes.inode_id, Permissions(attributes));
+  reported_permissions_.insert(attributes.inode_id, get_permissions(attributes));
   const std::optional<uint64_t>* size = reported_sizes_.find(attributes.inode_id);
   // Of two concurrent replies the kernel keeps the one that it processes first, which may be the older.
   const bool is_certain = size == nullptr || *size == attributes.size;
@@ -328,7 +329,7 @@ void InodeRefresher::record_reported_size(const Attributes& attributes) {
 
 bool InodeRefresher::has_reported_other_permissions(const Attributes& attributes) const {
   const Permissions* permissions = reported_permissions_.find(attributes.inode_id);
-  return permissions != nullptr && *permissions != Permissions(attributes);
+  return permissions != nullptr && *permissions != get_permissions(attributes);
 }
 
 void InodeRefresher::record_write_reply(InodeId inode_id, uint64_t end_offset, pid_t thread_id) {

@@ -127,16 +127,6 @@ class InodeRefresher {
   Task<> wait_for_repeated_refresh(InodeId inode_id);
 
  private:
-  struct Permissions {
-    explicit Permissions(const Attributes& attributes)
-        : mode(attributes.mode), user_id(attributes.user_id), group_id(attributes.group_id) {}
-    bool operator==(const Permissions&) const = default;
-
-    uint32_t mode;
-    uint32_t user_id;
-    uint32_t group_id;
-  };
-
   struct Attempt {
     InodeId inode_id{};
     bool is_drop = false;

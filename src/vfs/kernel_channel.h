@@ -21,6 +21,7 @@ struct KernelRequest {
   pid_t thread_id = 0;  // Zero without a caller, and for a caller in another PID namespace.
   uint32_t user_id = 0;
   uint32_t group_id = 0;
+  uint32_t umask = 0;  // Only in a request that creates an inode.
 };
 
 // An open file description, in a request or in the reply to its open.

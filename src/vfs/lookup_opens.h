@@ -39,7 +39,7 @@ class LookupOpens {
     repeated_permissions_.insert(attributes.inode_id, get_permissions(attributes));
   }
   bool has_repeated_other_permissions(const Attributes& attributes) const {
-    const DirectoryPermissions* permissions = repeated_permissions_.find(attributes.inode_id);
+    const Permissions* permissions = repeated_permissions_.find(attributes.inode_id);
     return permissions != nullptr && *permissions != get_permissions(attributes);
   }
   void erase_repeated_permissions(InodeId inode_id) { repeated_permissions_.erase(inode_id); }
@@ -48,7 +48,7 @@ class LookupOpens {
   Task<> remove_expired_opens();
 
   absl::btree_map<pid_t, Open> opens_;
-  BoundedCache<InodeId, DirectoryPermissions> repeated_permissions_;
+  BoundedCache<InodeId, Permissions> repeated_permissions_;
   TaskGroup expiry_task_;
 };
 

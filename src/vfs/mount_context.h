@@ -10,6 +10,7 @@
 #include "client/client.h"
 #include "client/namespace/lookup_prefetcher.h"
 #include "runtime/task_group.h"
+#include "vfs/acl_cache.h"
 #include "vfs/bounded_cache.h"
 #include "vfs/directory_nodes.h"
 #include "vfs/directory_placer.h"
@@ -150,6 +151,7 @@ struct MountContext {
   // The target of a symbolic link never changes.
   BoundedCache<InodeId, std::string> symlink_targets;
   SpecialInodeTable special_inodes;
+  AclCache acls;
   BoundedCache<pid_t, ThreadCredentials> thread_credentials;
   // The replaced directory node whose open last gave each thread ESTALE.
   BoundedCache<pid_t, NodeId> refused_node_ids;

@@ -323,7 +323,7 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
                                 : std::nullopt) {
     const Credentials credentials = request.get_credentials();
     const Attributes attributes{.inode_id = *inode_id,
-                                .mode = mode & ALLPERMS,
+                                .mode = mode & ALLPERMS & ~credentials.umask,
                                 .user_id = credentials.user_id,
                                 .group_id = credentials.group_id,
                                 .link_count = 1};

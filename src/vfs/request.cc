@@ -32,6 +32,7 @@ Request::Request(MountContext& context, const KernelRequest& request)
       thread_id_(request.thread_id),
       user_id_(request.user_id),
       group_id_(request.group_id),
+      umask_(request.umask),
       load_caller_(context_.load_recorder.identify_caller(thread_id_, user_id_)) {
   resolve_node_move();
   context_.channel.set_interrupt_handler(request_, this);
@@ -81,6 +82,7 @@ void Request::record_stale_error() {
 Credentials Request::get_credentials() const {
   Credentials credentials = get_user_credentials();
   credentials.assumed_path = assumed_path_;
+  credentials.umask = umask_;
   // A thread gains and drops capabilities without a change of its ids, so they are not cached.
   if (user_id_ != 0 && request_ != nullptr)
     credentials.linux_capabilities = context_.inspector.read_linux_capabilities(thread_id_);

@@ -28,7 +28,7 @@ class Request final : private InterruptHandler {
   // Returns the node that the request addresses. For a request on a name, that is the directory.
   NodeId get_node_id() const { return node_id_; }
   Credentials get_credentials() const;
-  // Without the capabilities and the path.
+  // Without the capabilities, the path and the umask.
   Credentials get_user_credentials() const;
   // get_credentials() has it from now on.
   void set_assumed_path(std::vector<PathStep> path) { assumed_path_ = std::move(path); }
@@ -45,6 +45,7 @@ class Request final : private InterruptHandler {
   template <typename... Parameters>
   bool reply(bool (KernelChannel::*function)(RequestHandle, Parameters...),
              std::type_identity_t<Parameters>... arguments) {
+    (record_argument(arguments), ...);
     return request_ != nullptr &&
            (context_.channel.*function)(std::exchange(request_, nullptr), arguments...);
   }
@@ -87,6 +88,9 @@ class Request final : private InterruptHandler {
  private:
   enum class Kind : uint8_t { kChange, kRepeatable, kPageFault, kLockChange, kLockWait };
 
+  void record_argument(const Attributes& attributes) { context_.acls.record_attributes(attributes); }
+  void record_argument(const EntryReply& entry) { record_argument(entry.attributes); }
+  void record_argument(const auto& /*argument*/) {}
   Task<Status> run_until_set(Task<Status> task, const bool& should_cancel);
   void log_failure(const Error& error) const;
   void reply_with_error(int error_number);
@@ -103,6 +107,7 @@ class Request final : private InterruptHandler {
   const pid_t thread_id_;
   const uint32_t user_id_;
   const uint32_t group_id_;
+  const uint32_t umask_;
   std::shared_ptr<LoadRecorder::Caller> load_caller_;  // Null if the request does not count as load.
   std::vector<PathStep> assumed_path_;
   TimePoint start_time_ = get_time();

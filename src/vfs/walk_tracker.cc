@@ -15,14 +15,13 @@ constexpr Duration kRetryExclusionTime = 2s;
 constexpr Duration kReplyDeliveryTime = 1s;
 
 // It ignores capabilities, so the kernel may allow more.
-bool has_mode_bits(const Credentials& user, const Attributes& directory, AccessMask access) {
-  const int shift = user.user_id == directory.user_id ? 6 : user.is_group_member(directory.group_id) ? 3 : 0;
-  return ((directory.mode >> shift) & access) == access;
+bool has_permission(const Credentials& user, const Attributes& directory, AccessMask access) {
+  return find_denied_access(user, get_permissions(directory), access) == 0;
 }
 
 // In a sticky directory, the kernel refuses some changes without a request.
 bool may_change_names(const Credentials& user, const Attributes& directory) {
-  return has_mode_bits(user, directory, kWriteAccess | kExecuteAccess) && (directory.mode & S_ISVTX) == 0;
+  return has_permission(user, directory, kWriteAccess | kExecuteAccess) && (directory.mode & S_ISVTX) == 0;
 }
 
 }  // namespace
@@ -60,7 +59,7 @@ bool WalkTracker::is_at_last_name(const Walk& walk) {
 bool WalkTracker::admits_caller(const Walk& walk, size_t name_index, const Attributes& directory) {
   if (walk.call.kind != PathCallKind::kLookup && name_index + 1 == walk.call.path.names.size())
     return may_change_names(walk.credentials, directory);
-  return has_mode_bits(walk.credentials, directory, kExecuteAccess);
+  return has_permission(walk.credentials, directory, kExecuteAccess);
 }
 
 std::optional<Attributes> WalkTracker::use_attributes(const Walk& walk, size_t name_index,

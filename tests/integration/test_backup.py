@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from acl_support import DEFAULT_ACL, set_acl
 
 from harness import Cluster, run_ridge, wait_until
 
@@ -139,6 +140,24 @@ def test_diff_names_the_permissions_that_a_restore_takes_back(start_cluster, tmp
                                           f"permissions 0700 {owner} ridge:/directory"]
     rows = cluster.run_json("backup", "diff", tmp_path / "backup", tmp_path / "later-backup")
     assert {row["path"]: row["mode"] for row in rows} == {"/file": "0600", "/directory": "0700"}
+
+
+def test_restore_keeps_acls_and_diff_names_later_ones(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2)
+    directory = cluster.mount() / "directory"
+    directory.mkdir()
+    set_acl(directory, "u::7,u:1001:5,g::0,m::5,o::0", DEFAULT_ACL)
+    (directory / "file").touch()
+    expected = cluster.run_json("stat", "ridge:/directory", "ridge:/directory/file")
+    cluster.run("backup", "create", tmp_path / "backup")
+    set_acl(directory / "file", "u::6,u:1002:4,g::0,m::4,o::0")
+    cluster.run_local("wipe", "meta-0")
+    restore_node(cluster, "meta-0", tmp_path / "backup")
+    cluster.run_local("up")
+    restored = cluster.run_json("stat", "ridge:/directory", "ridge:/directory/file")
+    assert {row["path"]: row["acl"] for row in restored} == {row["path"]: row["acl"] for row in expected}
+    [row] = cluster.run_json("backup", "diff", tmp_path / "backup", "--disks-are-current")
+    assert row["acl"] == "user::rw-,user:1002:r--,group::---,mask::r--,other::---"
 
 
 def test_diff_names_the_files_that_a_restore_takes_back(

@@ -198,9 +198,8 @@ ACL_OWNER, ACL_USER, ACL_OWNING_GROUP, ACL_GROUP, ACL_MASK, ACL_OTHER = 1, 2, 4,
     ({ACL_OWNING_GROUP: 5, ACL_GROUP: 1, ACL_MASK: 7, ACL_OTHER: 5}, 0o751),
     ({ACL_USER: 7, ACL_OWNING_GROUP: 7, ACL_MASK: 4, ACL_OTHER: 0}, 0o740),
 ])
-@pytest.mark.parametrize("option", ["-a", "-r"])
 def test_copy_grants_no_more_than_the_acl(
-    shared_cluster: Cluster, tmp_path: Path, entries: dict[int, int], expected_mode: int, option: str
+    shared_cluster: Cluster, tmp_path: Path, entries: dict[int, int], expected_mode: int
 ) -> None:
     source = tmp_path / "source"
     source.mkdir()
@@ -210,6 +209,6 @@ def test_copy_grants_no_more_than_the_acl(
     for path in (source, source / "file"):
         os.setxattr(path, "system.posix_acl_access", acl)
     destination = f"ridge:/acl-{uuid.uuid4()}"
-    shared_cluster.run("cp", option, source, destination)
+    shared_cluster.run("cp", "-r", source, destination)
     rows = shared_cluster.run_json("stat", destination, f"{destination}/file")
     assert [int(row["mode"], 8) for row in rows] == [expected_mode] * 2

@@ -4,7 +4,7 @@
 
 #include "api/mount_table.h"
 #include "api/symlink_referents.h"
-#include "cli/copy/endpoint.h"
+#include "cli/copy/target_attributes.h"
 #include "client/namespace/directory_times.h"
 
 namespace ridge {
@@ -30,13 +30,20 @@ struct CopyItem {
   CopyLocation target;
 };
 
+// A source with several names.
+struct LinkedFile {
+  Semaphore mutex{1};
+  uint32_t name_count = 0;  // Found so far.
+  std::optional<CopyNode> copy;
+};
+
 class Copier {
  public:
   Copier(FileBatch& batch, const CopyArguments& arguments)
       : batch_(batch),
         arguments_(arguments),
         local_(make_local_endpoint()),
-        store_(make_store_endpoint(batch.get_session(), batch.get_resolver())) {}
+        store_(make_store_endpoint(batch.get_session(), batch.get_resolver(), !arguments.should_preserve)) {}
 
   Task<Status> run() {
     if (Result<MountTable> table = MountTable::load()) mount_table_ = std::move(*table);
@@ -171,13 +178,13 @@ class Copier {
     }
   }
 
-  TargetAttributes get_target_attributes(const Attributes& source) const {
-    // The owner is not copied, so the set-user-ID and set-group-ID bits of files are not either.
-    const uint32_t mode = source.mode & (source.type == FileType::kDirectory ? 03777 : 0777);
-    const bool is_stream = source.type != FileType::kRegular && !arguments_.is_recursive;
-    if (arguments_.should_preserve && !is_stream)
-      return {mode, source.modification_time, !arguments_.should_keep_existing};
-    return {(is_stream ? 0666 : mode & 01777) & ~umask_, std::nullopt, !arguments_.should_keep_existing};
+  Task<Result<TargetAttributes>> read_target_attributes(const CopyItem& item) const {
+    std::vector<Xattr> xattrs;
+    if (arguments_.should_archive && item.source.location.path != "-") {
+      RIDGE_CO_ASSIGN(xattrs, co_await item.endpoint->read_xattrs(item.source));
+    }
+    co_return make_target_attributes(arguments_, batch_.get_session().get_credentials(),
+                                     item.source.attributes, std::move(xattrs));
   }
 
   bool is_in_some_store(const Endpoint* endpoint, const CopyNode& node) const {
@@ -268,23 +275,41 @@ class Copier {
     const FileBatch::Job job(batch_);
     Status status = co_await check_not_same_file(item);
     if (status && !arguments_.is_dry_run)
-      status = co_await (is_special ? copy_special_file(item) : copy_contents(item));
+      status = co_await copy_or_link(item, is_special ? copy_special_file(item) : copy_contents(item));
     const bool is_skipped =
         arguments_.should_keep_existing && status.has_error_code(ErrorCode::kAlreadyExists);
     co_await (is_skipped ? report_result(item, {}, "skipped, to keep") : report_result(item, status));
   }
 
+  // Runs `copy`, unless another name of the source has been copied.
+  Task<Status> copy_or_link(const CopyItem& item, Task<Status> copy) {
+    const Attributes& attributes = item.source.attributes;
+    if (!arguments_.should_archive || attributes.link_count < 2) co_return co_await copy;
+    const std::tuple key(item.endpoint, item.source.device_id, attributes.inode_id);
+    const std::shared_ptr<LinkedFile> file =
+        linked_files_.try_emplace(key, std::make_shared<LinkedFile>()).first->second;
+    if (++file->name_count >= attributes.link_count) linked_files_.erase(key);
+    const Semaphore::Permit permit = co_await file->mutex.acquire();
+    if (file->copy)
+      co_return co_await destination_.endpoint->make_link(*file->copy, item.target,
+                                                          !arguments_.should_keep_existing);
+    RIDGE_CO_TRY(co_await copy);
+    file->copy = {item.target, {.type = attributes.type}};
+    co_return {};
+  }
+
   Task<Status> copy_special_file(const CopyItem& item) {
+    RIDGE_CO_ASSIGN(TargetAttributes target, co_await read_target_attributes(item));
     std::string symlink_target;
     if (item.source.attributes.type == FileType::kSymlink) {
       RIDGE_CO_ASSIGN(symlink_target, co_await item.endpoint->read_symlink(item.source));
     }
-    co_return co_await destination_.endpoint->make_special_file(
-        item.target, item.source.attributes, std::move(symlink_target),
-        get_target_attributes(item.source.attributes));
+    co_return co_await destination_.endpoint->make_special_file(item.target, item.source.attributes,
+                                                                std::move(symlink_target), std::move(target));
   }
 
   Task<Status> copy_contents(const CopyItem& item) {
+    RIDGE_CO_ASSIGN(TargetAttributes target, co_await read_target_attributes(item));
     RIDGE_CO_ASSIGN(SourceContents contents, co_await item.endpoint->open_source(item.source));
     batch_.get_report().count_bytes(contents.data.size());
     if (contents.file != nullptr) {
@@ -294,8 +319,7 @@ class Copier {
         return {};
       });
     }
-    co_return co_await destination_.endpoint->write_file(item.target, std::move(contents),
-                                                         get_target_attributes(item.source.attributes));
+    co_return co_await destination_.endpoint->write_file(item.target, std::move(contents), std::move(target));
   }
 
   Task<> copy_directory(CopyItem item, Semaphore::Permit) {
@@ -307,7 +331,7 @@ class Copier {
 
   Task<Status> copy_directory_contents(const CopyItem& item) {
     RIDGE_CO_TRY(co_await check_not_same_file(item));
-    const TargetAttributes attributes = get_target_attributes(item.source.attributes);
+    RIDGE_CO_ASSIGN(TargetAttributes attributes, co_await read_target_attributes(item));
     // The directory must be writable while it is filled.
     Result<CopyNode> target = CopyNode{item.target};
     bool is_new = false;
@@ -329,8 +353,10 @@ class Copier {
         std::bind_front(&Copier::start_child, this, item.endpoint, std::cref(*target), std::ref(children)));
     co_await children.join();
     RIDGE_CO_TRY(listing);
-    const bool needs_mode = is_new && (attributes.mode & kOwnerPermissions) != kOwnerPermissions;
-    if (arguments_.is_dry_run || !(needs_mode || arguments_.should_preserve)) co_return {};
+    const uint32_t added_bits = kOwnerPermissions & ~attributes.mode;
+    if (is_new && added_bits != 0 && !arguments_.should_preserve)
+      attributes.changes = {{.mode = target->attributes.mode & ~added_bits}};
+    if (arguments_.is_dry_run || attributes.changes.empty()) co_return {};
     co_return co_await destination_.endpoint->set_directory_attributes(*target, attributes);
   }
 
@@ -352,7 +378,6 @@ class Copier {
 
   FileBatch& batch_;
   const CopyArguments& arguments_;
-  uint32_t umask_ = batch_.get_session().get_umask();
   std::unique_ptr<Endpoint> local_;
   std::unique_ptr<Endpoint> store_;
   MountTable mount_table_;
@@ -362,6 +387,7 @@ class Copier {
   Endpoint* ancestor_endpoint_ = nullptr;
   std::vector<CopyNode> destination_ancestors_;
   absl::flat_hash_set<std::string> target_names_;
+  absl::flat_hash_map<std::tuple<Endpoint*, uint64_t, InodeId>, std::shared_ptr<LinkedFile>> linked_files_;
 
   Semaphore file_permits_{FileBatch::kMaxConcurrentFileCount};
   Semaphore directory_permits_{kMaxConcurrentDirectoryCount};

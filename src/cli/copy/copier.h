@@ -6,7 +6,8 @@ namespace ridge {
 
 struct CopyArguments : FileArguments {
   std::string destination;
-  bool should_preserve = false;  // The mode and the modification time.
+  bool should_preserve = false;  // The mode, the ACLs and the modification time.
+  bool should_archive = false;   // Also the owner, the set-id bits, extended attributes and hard links.
   bool should_keep_existing = false;
   bool is_destination_exact = false;  // The source becomes `destination`, even if that is a directory.
 };

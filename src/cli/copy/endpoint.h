@@ -32,10 +32,23 @@ struct SourceContents {
   std::unique_ptr<SourceFile> file;
 };
 
+struct Xattr {
+  std::string name;
+  std::string value;
+};
+
+// A mount offers only these namespaces. Security labels belong to the policy of their host.
+inline bool is_copied_xattr(std::string_view name) {
+  return name.starts_with("user.") || name.starts_with("trusted.");
+}
+
 struct TargetAttributes {
-  uint32_t mode = 0;                          // Of a new file. The umask has been applied.
-  std::optional<WallTime> modification_time;  // If it is set, an existing file also gets `mode`.
-  bool should_overwrite = true;               // Otherwise an existing name is kAlreadyExists.
+  uint32_t mode = 0;  // Of a new file, before the umask.
+  std::optional<WallTime> modification_time;
+  bool should_overwrite = true;  // Otherwise an existing name is kAlreadyExists.
+  // A new or existing file gets the first of these that the user may make.
+  std::vector<AttributeChange> changes;
+  std::vector<Xattr> xattrs;
 };
 
 // One side of `ridge cp`: the local file system or the store. Calls may run concurrently.
@@ -49,6 +62,7 @@ class Endpoint {
   // Calls `visitor` for one entry at a time, until it returns false.
   virtual Task<Status> list_directory(const CopyNode& directory, NodeVisitor visitor) = 0;
   virtual Task<Result<std::string>> read_symlink(const CopyNode& symlink) = 0;
+  virtual Task<Result<std::vector<Xattr>>> read_xattrs(const CopyNode& node) = 0;
   // A file of at most one chunk is read at once.
   virtual Task<Result<SourceContents>> open_source(const CopyNode& node) = 0;
 
@@ -60,6 +74,8 @@ class Endpoint {
   // Creates a symbolic link, FIFO, socket or device with the type and device number of `source`.
   virtual Task<Status> make_special_file(CopyLocation location, Attributes source, std::string symlink_target,
                                          TargetAttributes target) = 0;
+  // Makes `location` a hard link to `file`.
+  virtual Task<Status> make_link(const CopyNode& file, CopyLocation location, bool should_overwrite) = 0;
   virtual Task<Status> set_directory_attributes(const CopyNode& directory, TargetAttributes target) = 0;
   // Makes all changes durable.
   virtual Task<Status> sync() = 0;
@@ -67,6 +83,7 @@ class Endpoint {
 
 // The local path "-" is standard input or standard output.
 std::unique_ptr<Endpoint> make_local_endpoint();
-std::unique_ptr<Endpoint> make_store_endpoint(Session& session, PathResolver& resolver);
+std::unique_ptr<Endpoint> make_store_endpoint(Session& session, PathResolver& resolver,
+                                              bool should_apply_umask);
 
 }  // namespace ridge

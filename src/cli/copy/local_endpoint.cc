@@ -6,7 +6,7 @@
 #include <filesystem>
 
 #include "cli/copy/endpoint.h"
-#include "cli/copy/local_acl.h"
+#include "cli/copy/local_attributes.h"
 #include "cli/copy/local_source.h"
 #include "cli/copy/local_target.h"
 #include "cli/operands.h"
@@ -31,18 +31,19 @@ Result<CopyNode> read_local_node(int directory, const char* name, const std::str
   struct stat status{};
   if (::fstatat(directory, name, &status, flags) != 0)
     return make_system_error(errno, "cannot access " + path);
-  uint32_t mode = status.st_mode & 07777;
-  if (!S_ISLNK(status.st_mode) && (mode & (S_IRWXG | S_IRWXO)) != 0) {
-    RIDGE_ASSIGN(mode, restrict_mode_to_acl(path, mode));
-  }
-  return CopyNode{{path},
-                  {.inode_id = InodeId{status.st_ino},
-                   .type = get_file_type(status.st_mode).value_or(FileType::kRegular),
-                   .mode = mode,
-                   .size = static_cast<uint64_t>(status.st_size),
-                   .modification_time = WallTime(status.st_mtim.tv_sec * 1s + status.st_mtim.tv_nsec * 1ns),
-                   .device_number = status.st_rdev},
-                  status.st_dev};
+  CopyNode node{{path},
+                {.inode_id = InodeId{status.st_ino},
+                 .type = get_file_type(status.st_mode).value_or(FileType::kRegular),
+                 .mode = status.st_mode & ALLPERMS,
+                 .user_id = status.st_uid,
+                 .group_id = status.st_gid,
+                 .link_count = static_cast<uint32_t>(status.st_nlink),
+                 .size = static_cast<uint64_t>(status.st_size),
+                 .modification_time = WallTime(status.st_mtim.tv_sec * 1s + status.st_mtim.tv_nsec * 1ns),
+                 .device_number = status.st_rdev},
+                status.st_dev};
+  RIDGE_TRY(read_local_acls(path, node.attributes));
+  return node;
 }
 
 Result<CopyNode> read_local_node(const std::string& path, SymlinkMode symlink_mode = SymlinkMode::kNoFollow) {
@@ -124,6 +125,10 @@ class LocalEndpoint final : public Endpoint {
     });
   }
 
+  Task<Result<std::vector<Xattr>>> read_xattrs(const CopyNode& node) override {
+    return thread_pool_.run([path = node.location.path] { return read_local_xattrs(path); });
+  }
+
   Task<Result<SourceContents>> open_source(const CopyNode& node) override {
     return thread_pool_.run(
         [this, path = node.location.path] { return open_local_source(path, thread_pool_); });
@@ -131,7 +136,7 @@ class LocalEndpoint final : public Endpoint {
 
   Task<Status> write_file(CopyLocation location, SourceContents contents,
                           TargetAttributes attributes) override {
-    const auto target = std::make_shared<LocalTarget>(std::move(location.path), attributes);
+    const auto target = std::make_shared<LocalTarget>(std::move(location.path), std::move(attributes));
     const bool is_whole = contents.file == nullptr;
     if (!is_whole) RIDGE_CO_TRY(co_await write_extents(target, *contents.file));
     const uint64_t size = is_whole ? contents.data.size() : contents.file->get_size();
@@ -165,9 +170,19 @@ class LocalEndpoint final : public Endpoint {
     co_return {};
   }
 
+  Task<Status> make_link(const CopyNode& file, CopyLocation location, bool should_overwrite) override {
+    const std::string file_path = file.location.path;
+    const SymlinkMode mode =
+        file.attributes.type == FileType::kSymlink ? SymlinkMode::kNoFollow : SymlinkMode::kFollow;
+    RIDGE_CO_TRY(co_await change_node(
+        [=] { return make_local_link(file_path, location.path, mode, should_overwrite); }, location.path));
+    co_return {};
+  }
+
   Task<Status> set_directory_attributes(const CopyNode& directory, TargetAttributes target) override {
     const std::string path = directory.location.path;
-    RIDGE_CO_TRY(co_await change_node([=] { return set_local_attributes(path, target); }, path));
+    RIDGE_CO_TRY(
+        co_await change_node([=] { return set_local_attributes(join_path(path, ""), target); }, path));
     co_return {};
   }
 

@@ -1,21 +1,17 @@
 #include "cli/copy/local_target.h"
 
 #include <absl/random/random.h>
-#include <absl/time/time.h>
 #include <fcntl.h>
 #include <linux/limits.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 
-#include <array>
 #include <filesystem>
 
-#include "cli/copy/local_acl.h"
+#include "cli/copy/local_attributes.h"
 
 namespace ridge {
 namespace {
-
-constexpr char kAclAttribute[] = "system.posix_acl_access";
 
 std::string make_temporary_path(const std::string& path) {
   thread_local absl::BitGen random;
@@ -24,16 +20,6 @@ std::string make_temporary_path(const std::string& path) {
 
 Error make_write_error(int error_number, const std::string& path) {
   return make_system_error(error_number, "cannot write " + path);
-}
-
-Status set_modification_time(const std::string& path, std::optional<WallTime> time) {
-  if (!time) return {};
-  const std::array<timespec, 2> times = {
-      timespec{.tv_nsec = UTIME_OMIT},
-      absl::ToTimespec(absl::FromUnixNanos(time->time_since_epoch().count()))};
-  if (::utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW) != 0)
-    return make_write_error(errno, path);
-  return {};
 }
 
 Status rename_temporary_file(const std::string& temporary_path, const std::string& path,
@@ -54,10 +40,10 @@ Status copy_permissions(const std::string& path, const struct stat& existing, in
                          (errno == EPERM && ::fchown(descriptor, -1, existing.st_gid) == 0);
   if (!has_group && errno != EPERM) return make_write_error(errno, path);
   std::string acl(XATTR_SIZE_MAX, '\0');
-  const ssize_t acl_size = ::getxattr(path.c_str(), kAclAttribute, acl.data(), acl.size());
+  const ssize_t acl_size = ::getxattr(path.c_str(), kAccessAclName, acl.data(), acl.size());
   // The new file may have inherited an ACL from its directory.
-  const int acl_status = acl_size >= 0      ? ::fsetxattr(descriptor, kAclAttribute, acl.data(), acl_size, 0)
-                         : errno == ENODATA ? ::fremovexattr(descriptor, kAclAttribute)
+  const int acl_status = acl_size >= 0      ? ::fsetxattr(descriptor, kAccessAclName, acl.data(), acl_size, 0)
+                         : errno == ENODATA ? ::fremovexattr(descriptor, kAccessAclName)
                                             : -1;
   if (acl_status != 0 && errno != ENODATA && errno != EOPNOTSUPP) return make_write_error(errno, path);
   mode_t mode = existing.st_mode & ACCESSPERMS;
@@ -150,7 +136,7 @@ Result<std::string> LocalTarget::finish(uint64_t size) {
   }
   if (written_end_ < size && ::ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0)
     return make_write_error(errno, path_);
-  if (target_.modification_time) RIDGE_TRY(set_local_attributes(temporary_path_, target_));
+  RIDGE_TRY(set_local_attributes(temporary_path_, target_));
   // A write error may show only here, and must not cost the file that has the name.
   if (::fsync(descriptor_.get()) != 0 || ::close(descriptor_.release()) != 0)
     return make_write_error(errno, path_);
@@ -167,18 +153,22 @@ Status make_local_special_file(const std::string& path, const Attributes& source
                   : ::mknod(temporary_path.c_str(), get_stat_mode(source.type, target.mode),
                             source.device_number)) != 0)
     return make_write_error(errno, path);
-  Status status = is_symlink || !target.modification_time
-                      ? set_modification_time(temporary_path, target.modification_time)
-                      : set_local_attributes(temporary_path, target);
+  Status status = set_local_attributes(temporary_path, target);
   if (status) status = rename_temporary_file(temporary_path, path, target.should_overwrite);
   if (!status) ::unlink(temporary_path.c_str());
   return status;
 }
 
-Status set_local_attributes(const std::string& path, const TargetAttributes& target) {
-  RIDGE_TRY(set_modification_time(path, target.modification_time));
-  if (::chmod(path.c_str(), target.mode) != 0) return make_write_error(errno, path);
-  return {};
+Status make_local_link(const std::string& file_path, const std::string& path, SymlinkMode symlink_mode,
+                       bool should_overwrite) {
+  const std::string temporary_path = make_temporary_path(path);
+  if (::linkat(AT_FDCWD, file_path.c_str(), AT_FDCWD, temporary_path.c_str(),
+               symlink_mode == SymlinkMode::kFollow ? AT_SYMLINK_FOLLOW : 0) != 0)
+    return make_write_error(errno, path);
+  const Status status = rename_temporary_file(temporary_path, path, should_overwrite);
+  // A rename between two names of one file keeps both.
+  ::unlink(temporary_path.c_str());
+  return status;
 }
 
 }  // namespace ridge

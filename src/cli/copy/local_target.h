@@ -11,7 +11,8 @@ namespace ridge {
 // complete; a device or FIFO is written in place. All calls block.
 class LocalTarget {
  public:
-  LocalTarget(std::string path, TargetAttributes target) : path_(std::move(path)), target_(target) {}
+  LocalTarget(std::string path, TargetAttributes target)
+      : path_(std::move(path)), target_(std::move(target)) {}
   LocalTarget(const LocalTarget&) = delete;
   // Removes the temporary file, unless finish() has succeeded.
   ~LocalTarget();
@@ -37,7 +38,8 @@ class LocalTarget {
 Status make_local_special_file(const std::string& path, const Attributes& source,
                                const std::string& symlink_target, const TargetAttributes& target);
 
-// Sets the mode and, if `target` has one, the modification time. It blocks.
-Status set_local_attributes(const std::string& path, const TargetAttributes& target);
+// Makes `path` a hard link to `file_path`. It blocks.
+Status make_local_link(const std::string& file_path, const std::string& path, SymlinkMode symlink_mode,
+                       bool should_overwrite);
 
 }  // namespace ridge

@@ -37,13 +37,26 @@ class StoreSourceFile final : public SourceFile {
   std::optional<uint64_t> generation_;
 };
 
+bool is_change_applied(const AttributeChange& change, const Attributes& attributes) {
+  const auto has_acl = [&](const std::optional<std::string>& value, const char* name) {
+    return !value || value == encode_acl_xattr(find_acl(get_permissions(attributes), name));
+  };
+  return change.mode.value_or(attributes.mode) == attributes.mode &&
+         change.user_id.value_or(attributes.user_id) == attributes.user_id &&
+         change.group_id.value_or(attributes.group_id) == attributes.group_id &&
+         (!change.modification_time || change.modification_time->time == attributes.modification_time) &&
+         has_acl(change.access_acl, kAccessAclName) && has_acl(change.default_acl, kDefaultAclName);
+}
+
 class StoreEndpoint final : public Endpoint {
  public:
-  StoreEndpoint(Session& session, PathResolver& resolver)
+  StoreEndpoint(Session& session, PathResolver& resolver, bool should_apply_umask)
       : client_(session.get_client()),
         names_(session.get_namespace()),
         credentials_(session.get_credentials()),
-        resolver_(resolver) {}
+        resolver_(resolver) {
+    if (!should_apply_umask) credentials_.umask = 0;
+  }
 
   Task<Result<CopyNode>> get_node(std::string path, SymlinkMode symlink_mode) override {
     RIDGE_CO_ASSIGN(StoreEntry entry, co_await resolver_.resolve_entry(path, symlink_mode));
@@ -72,6 +85,19 @@ class StoreEndpoint final : public Endpoint {
     co_return std::move(reply.symlink_target);
   }
 
+  Task<Result<std::vector<Xattr>>> read_xattrs(const CopyNode& node) override {
+    const InodeId inode_id = node.attributes.inode_id;
+    RIDGE_CO_ASSIGN(const std::vector<std::string> names,
+                    co_await names_.list_xattrs(credentials_, inode_id));
+    std::vector<Xattr> xattrs;
+    for (const std::string& name : names) {
+      if (!is_copied_xattr(name)) continue;
+      RIDGE_CO_ASSIGN(std::string value, co_await names_.get_xattr(credentials_, inode_id, name));
+      xattrs.push_back({name, std::move(value)});
+    }
+    co_return xattrs;
+  }
+
   Task<Result<SourceContents>> open_source(const CopyNode& node) override {
     if (node.attributes.size <= kChunkSize) {
       Result<FileContents> contents =
@@ -97,10 +123,7 @@ class StoreEndpoint final : public Endpoint {
       attributes = co_await store_contents(link, contents, target);
     }
     if (!attributes) co_return attributes.error();
-    const bool is_preserved =
-        attributes->mode == target.mode && attributes->modification_time == target.modification_time;
-    if (!target.modification_time || is_preserved) co_return {};
-    co_return co_await set_attributes(attributes->inode_id, target);
+    co_return co_await set_attributes(*attributes, target);
   }
 
   Task<Result<CopyNode>> make_directory(CopyLocation location, uint32_t mode) override {
@@ -114,21 +137,36 @@ class StoreEndpoint final : public Endpoint {
   Task<Status> make_special_file(CopyLocation location, Attributes source, std::string symlink_target,
                                  TargetAttributes target) override {
     RIDGE_CO_ASSIGN(Link link, co_await resolve_location(location));
-    RIDGE_CO_TRY(co_await names_.create(
-        {.header = {.credentials = credentials_},
-         .directory_id = link.directory_id,
-         .name = std::move(link.name),
-         .create_mode = target.should_overwrite ? CreateMode::kReplace : CreateMode::kExclusive,
-         .type = source.type,
-         .mode = source.type == FileType::kSymlink ? 0777 : target.mode,
-         .symlink_target = std::move(symlink_target),
-         .device_number = source.device_number,
-         .modification_time = target.modification_time}));
+    RIDGE_CO_ASSIGN(const InodeReply reply,
+                    co_await names_.create({.header = {.credentials = credentials_},
+                                            .directory_id = link.directory_id,
+                                            .name = std::move(link.name),
+                                            .create_mode = target.should_overwrite ? CreateMode::kReplace
+                                                                                   : CreateMode::kExclusive,
+                                            .type = source.type,
+                                            .mode = source.type == FileType::kSymlink ? 0777 : target.mode,
+                                            .symlink_target = std::move(symlink_target),
+                                            .device_number = source.device_number,
+                                            .modification_time = target.modification_time}));
+    co_return co_await set_attributes(reply.attributes, target);
+  }
+
+  Task<Status> make_link(const CopyNode& file, CopyLocation location, bool should_overwrite) override {
+    RIDGE_CO_ASSIGN(const StoreEntry entry, co_await resolver_.resolve_entry(
+                                                file.location.path, file.attributes.type == FileType::kSymlink
+                                                                        ? SymlinkMode::kNoFollow
+                                                                        : SymlinkMode::kFollow));
+    RIDGE_CO_ASSIGN(const Link link, co_await resolve_location(location));
+    RIDGE_CO_TRY(co_await names_.link(credentials_, entry.attributes.inode_id, link.directory_id, link.name,
+                                      should_overwrite));
     co_return {};
   }
 
   Task<Status> set_directory_attributes(const CopyNode& directory, TargetAttributes target) override {
-    return set_attributes(directory.attributes.inode_id, target);
+    // Its entries have changed its time.
+    Attributes attributes = directory.attributes;
+    attributes.modification_time = WallTime::min();
+    co_return co_await set_attributes(attributes, target);
   }
 
   // Each change is durable when its request returns.
@@ -140,10 +178,16 @@ class StoreEndpoint final : public Endpoint {
     co_return co_await resolver_.resolve_link(location.path);
   }
 
-  Task<Status> set_attributes(InodeId inode_id, TargetAttributes target) {
-    AttributeChange change{.mode = target.mode};
-    if (target.modification_time) change.modification_time = TimeChange{target.modification_time};
-    RIDGE_CO_TRY(co_await client_.set_attributes(credentials_, inode_id, change));
+  Task<Status> set_attributes(const Attributes& attributes, const TargetAttributes& target) {
+    for (const auto& [name, value] : target.xattrs)
+      RIDGE_CO_TRY(co_await names_.set_xattr(credentials_, attributes.inode_id, name, value));
+    Result<Attributes> result;
+    for (const AttributeChange& change : target.changes) {
+      if (is_change_applied(change, attributes)) co_return {};
+      result = co_await client_.set_attributes(credentials_, attributes.inode_id, change);
+      if (!result.has_error_code(ErrorCode::kNotPermitted)) break;
+    }
+    RIDGE_CO_TRY(result);
     co_return {};
   }
 
@@ -215,14 +259,15 @@ class StoreEndpoint final : public Endpoint {
 
   Client& client_;
   NamespaceClient& names_;
-  const Credentials& credentials_;
+  Credentials credentials_;
   PathResolver& resolver_;
 };
 
 }  // namespace
 
-std::unique_ptr<Endpoint> make_store_endpoint(Session& session, PathResolver& resolver) {
-  return std::make_unique<StoreEndpoint>(session, resolver);
+std::unique_ptr<Endpoint> make_store_endpoint(Session& session, PathResolver& resolver,
+                                              bool should_apply_umask) {
+  return std::make_unique<StoreEndpoint>(session, resolver, should_apply_umask);
 }
 
 }  // namespace ridge

@@ -166,7 +166,9 @@ Task<Result<Attributes>> make_directories(NamespaceClient& client, Credentials c
     if (reply.has_error_code(ErrorCode::kNotFound)) {
       // As mkdir(1) does, so that the owner can create the next component.
       const uint32_t intermediate_bits = &name == &names.back() ? 0 : 0300;
-      reply = co_await client.make_directory(credentials, directory_id, name, mode | intermediate_bits);
+      Credentials creator = credentials;
+      creator.umask &= ~intermediate_bits;
+      reply = co_await client.make_directory(creator, directory_id, name, mode | intermediate_bits);
     }
     if (reply ? reply->attributes.type != FileType::kDirectory
               : reply.has_error_code(ErrorCode::kAlreadyExists)) {

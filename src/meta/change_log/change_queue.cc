@@ -7,7 +7,7 @@
 namespace ridge {
 namespace {
 
-// A page ends with the batch that reaches this size. A batch has at most 1.4 MiB, so a page fits a blob.
+// A page ends with the batch that reaches this size. A batch has at most 5 MiB, so a page fits a blob.
 constexpr size_t kPageBytes = 2 * kKiB * RIDGE_STEP_SIZE(128);
 constexpr size_t kMaxBatchChangeCount = 4096;
 constexpr size_t kFragmentBytes = RIDGE_STEP_SIZE(4096) * size_t{256};
@@ -15,8 +15,6 @@ constexpr size_t kFragmentBytes = RIDGE_STEP_SIZE(4096) * size_t{256};
 std::string make_batch_key(uint64_t sequence) { return make_key(KeyPrefix::kChangeBatch, sequence); }
 
 }  // namespace
-
-Permissions get_permissions(const Inode& inode) { return {inode.mode, inode.user_id, inode.group_id}; }
 
 InodeChange make_inode_change(const Inode& inode) {
   if (inode.id == kRootInode) return {inode.id, Link(), 0, get_permissions(inode)};

@@ -7,7 +7,6 @@
 
 namespace ridge {
 
-Permissions get_permissions(const Inode& inode);
 // Returns what the change log records of `inode`.
 InodeChange make_inode_change(const Inode& inode);
 

@@ -14,11 +14,12 @@ constexpr size_t kMaxCopyCount = 16384;
 // A coordinator validates while its participants hold locks, for which a fetch may wait.
 constexpr Duration kFetchTimeout = 1s;
 
-bool may_search(const Caller& caller, const DirectoryPermissions& permissions) {
+bool may_search(const Caller& caller, const Permissions& permissions) {
   const Attributes directory{.type = FileType::kDirectory,
                              .mode = permissions.mode,
                              .user_id = permissions.user_id,
-                             .group_id = permissions.group_id};
+                             .group_id = permissions.group_id,
+                             .acl_entries = permissions.acl_entries};
   return check_access(caller, directory, kExecuteAccess).has_value();
 }
 

@@ -22,7 +22,7 @@ Status check_change(Namespace& services, RequestContext& context, const EntryCha
     return make_conflict_error(change.link.directory_id);
   }
   RIDGE_TRY(slot);
-  RIDGE_TRY(check_access(context.caller, *slot->directory, kWriteAccess));
+  RIDGE_TRY(check_access(context.caller, *slot->directory, kWriteAccess | kExecuteAccess));
   if (services.name_reservations.claim_name(context.transaction, slot->key, context.session_id)) return {};
   return make_conflict_error(change.link.directory_id);
 }
@@ -181,6 +181,8 @@ void apply_change(Namespace& services, RequestContext& context, const DirectoryU
   directory.mode = update.mode;
   directory.user_id = update.user_id;
   directory.group_id = update.group_id;
+  directory.acl_entries = update.acl_entries;
+  directory.default_acl = update.default_acl;
   DirectoryState& state = *directory.directory;
   state.policy = update.policy;
   if (std::exchange(state.time_assignment_count, update.time_assignment_count) !=
@@ -255,7 +257,9 @@ DirectoryUpdate get_shared_attributes(const Inode& directory) {
           directory.user_id,
           directory.group_id,
           directory.directory->policy,
-          directory.directory->time_assignment_count};
+          directory.directory->time_assignment_count,
+          directory.acl_entries,
+          directory.default_acl};
 }
 
 }  // namespace ridge

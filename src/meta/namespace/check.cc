@@ -197,8 +197,7 @@ class PageChecker {
     RIDGE_CO_ASSIGN(const auto original, co_await get_copy(directory_id, get_shard_id(directory_id)));
     RIDGE_CO_ASSIGN(const auto copy, co_await get_copy(directory_id, shard_id));
     const auto get_shared_values = [](const Attributes& attributes) {
-      return std::tuple(attributes.mode, attributes.user_id, attributes.group_id, attributes.policy,
-                        attributes.partition_count);
+      return std::tuple(get_permissions(attributes), attributes.policy, attributes.partition_count);
     };
     if (original && copy ? get_shared_values(*original) == get_shared_values(*copy) : !original && !copy)
       co_return "";

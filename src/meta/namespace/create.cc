@@ -127,7 +127,7 @@ Result<InodeReply> create_on_this_shard(Namespace& services, RequestContext& con
     needs_plan = true;
     return Error{ErrorCode::kBusy, {}};
   }
-  RIDGE_TRY(check_access(context.caller, *slot.directory, kWriteAccess));
+  RIDGE_TRY(check_access(context.caller, *slot.directory, kWriteAccess | kExecuteAccess));
   RIDGE_TRY(
       services.shard.get_quotas().check_growth(context.transaction, request.directory_id, {.file_count = 1}));
   InodeId inode_id = request.reserved_id;
@@ -170,7 +170,7 @@ Task<Status> plan_create(Namespace& services, Plan& plan, const CreateRequest& r
     co_return make_exists_error(request.name);
   }
   if (inspection.entry.is_directory()) co_return make_is_directory_error(request.name);
-  RIDGE_CO_TRY(check_access(plan.caller, inspection.directory, kWriteAccess));
+  RIDGE_CO_TRY(check_access(plan.caller, inspection.directory, kWriteAccess | kExecuteAccess));
   planned.parent = inspection.directory;
   if (request.type == FileType::kDirectory) {
     RIDGE_CO_TRY(check_metadata_space(services.shard));

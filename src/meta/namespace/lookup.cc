@@ -42,7 +42,8 @@ Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, 
   }
   InodeReply reply = open_inode(services, context, inode, open);
   reply.lease = lease;
-  reply.has_no_xattrs = lease && inode.xattr_list_size == 0;
+  reply.has_no_xattrs =
+      lease && inode.xattr_list_size == 0 && inode.acl_entries.empty() && !inode.default_acl;
   services.shard.add_read_capabilities(identity, inode.user_id, reply.chunks);
   return reply;
 }

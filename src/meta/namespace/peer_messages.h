@@ -70,6 +70,8 @@ struct DirectoryUpdate {
   uint32_t group_id = 0;
   Policy policy;
   uint64_t time_assignment_count = 0;
+  AclEntries acl_entries;
+  std::optional<Acl> default_acl;
 
   bool operator==(const DirectoryUpdate&) const = default;
 };
@@ -156,7 +158,7 @@ struct InspectEntryRequest {
 // What a path walk reads of a directory.
 struct DirectoryCopy {
   Link link;  // Empty for the root.
-  DirectoryPermissions permissions;
+  Permissions permissions;
 };
 
 // Durably registers `watcher_id`, which then gets an InvalidateDirectoryRequest before the reply becomes

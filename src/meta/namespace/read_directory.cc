@@ -42,8 +42,8 @@ Result<DirectoryPage> read_page(Namespace& services, RequestContext& context,
   RIDGE_ASSIGN(const Inode* directory,
                load_partition(services.shard, context.transaction, request.directory_id));
   RIDGE_ASSIGN(const PositionRange range, get_partition_range(services, *directory, request.cursor));
-  RIDGE_TRY(check_access(context.caller, *directory,
-                         kReadAccess | (request.should_include_attributes ? kExecuteAccess : 0)));
+  RIDGE_TRY(check_access(context.caller, *directory, kReadAccess));
+  if (request.should_include_attributes) RIDGE_TRY(check_access(context.caller, *directory, kExecuteAccess));
   RIDGE_TRY(check_exclusive_lease(services.shard, directory->id));
   DirectoryPage page{.next_cursor = range.end};
   const auto add_entry = [&](DirectoryCursor position, std::string_view name, EntryRecord entry) {

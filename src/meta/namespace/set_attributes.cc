@@ -50,13 +50,14 @@ Result<Inode> load_changed_inode(Namespace& services, RequestContext& context,
     RIDGE_TRY(validate_policy(*request.change.policy, count_usable_domains(services.shard.get_map())));
   }
   RIDGE_TRY(check_open(services, context, inode, request.open));
-  const DirectoryPermissions old_permissions = get_permissions(inode);
+  const Permissions old_permissions = get_permissions(inode);
   RIDGE_TRY(apply_attribute_change(context.caller, request.change, context.now, inode));
   if (may_add_readers(old_permissions, get_permissions(inode)))
     record_new_readers(services.shard, context.session_id, inode);
   RIDGE_TRY(check_exclusive_lease(services.shard, inode.id));
   if (inode.directory && get_permissions(inode) != old_permissions &&
-      !RIDGE_IS_BUG_PLANTED("chmod-keeps-ancestor-copies"))
+      !RIDGE_IS_BUG_PLANTED(request.change.access_acl ? "acl-keeps-ancestor-copies"
+                                                      : "chmod-keeps-ancestor-copies"))
     RIDGE_TRY(services.directory_watchers.revoke_watches(context.transaction, inode.id));
   if (request.change.modification_time && inode.directory && inode.directory->partition_count > 0) {
     ++inode.directory->time_assignment_count;
@@ -65,15 +66,11 @@ Result<Inode> load_changed_inode(Namespace& services, RequestContext& context,
   return inode;
 }
 
-bool changes_permissions(const AttributeChange& change) {
-  return change.mode || change.user_id || change.group_id;
-}
-
 Result<InodeReply> store_changed_inode(Namespace& services, RequestContext& context,
                                        const SetAttributesRequest& request, Inode& inode) {
   // The commit of an earlier write would replace the time, clear the set-id bits, or lack permission.
   if (inode.type == FileType::kRegular &&
-      (request.change.modification_time || changes_permissions(request.change)))
+      (request.change.modification_time || request.change.changes_permissions()))
     RIDGE_TRY(recall_range_leases(services.shard, context, inode.id, {0, kMaxFileSize}));
   if (const std::optional<uint64_t> size = request.change.size) {
     if (!request.change.is_extension_only)
@@ -83,7 +80,7 @@ Result<InodeReply> store_changed_inode(Namespace& services, RequestContext& cont
                                            is_truncating_open ? context.session_id : SessionId{}));
   }
   // A mount's kernel checks permissions against its cached mode and owner of an open file.
-  if (inode.type == FileType::kRegular && changes_permissions(request.change))
+  if (inode.type == FileType::kRegular && request.change.changes_permissions())
     services.shard.get_leases().recall_content_leases(inode.id, ContentChange::kAttributes);
   services.shard.get_inodes().store(context.transaction, inode);
   return open_inode(services, context, inode, request.open);
@@ -91,7 +88,7 @@ Result<InodeReply> store_changed_inode(Namespace& services, RequestContext& cont
 
 bool affects_other_partitions(const AttributeChange& change, const Inode& inode) {
   return inode.directory && inode.directory->partition_count > 0 &&
-         (changes_permissions(change) || change.policy || change.modification_time);
+         (change.changes_permissions() || change.policy || change.modification_time);
 }
 
 // A change of an entry that is decided but not applied yet would replace an assigned modification time.

@@ -125,6 +125,9 @@ Task<Result<ListXattrsReply>> handle_list_xattrs(Namespace& services, const Iden
                  load_unlocked_inode(services.shard, context.transaction, request.inode_id));
     ListXattrsReply reply{list_names(context.transaction, inode)};
     std::erase_if(reply.names, [&](const std::string& name) { return !is_visible(context.caller, name); });
+    for (const char* name : {kAccessAclName, kDefaultAclName}) {
+      if (find_acl(get_permissions(inode), name)) reply.names.emplace_back(name);
+    }
     return reply;
   };
   co_return co_await services.shard.run_read<ListXattrsReply>(identity, request.header, request.inode_id,

@@ -14,7 +14,8 @@ from mount_support import (KERNEL_VERSION, PYTHON, Directories, is_stopped, moun
 
 # Bit numbers of <linux/fuse.h>.
 EXPECTED_FLAGS = {"POSIX_LOCKS": 1, "BIG_WRITES": 5, "FLOCK_LOCKS": 10, "ASYNC_DIO": 15,
-                  "PARALLEL_DIROPS": 18, "HANDLE_KILLPRIV": 19, "MAX_PAGES": 22, "INIT_EXT": 30}
+                  "PARALLEL_DIROPS": 18, "HANDLE_KILLPRIV": 19, "MAX_PAGES": 22, "INIT_EXT": 30,
+                  "DONT_MASK": 6, "POSIX_ACL": 20}
 if KERNEL_VERSION >= (6, 6):
     EXPECTED_FLAGS["DIRECT_IO_ALLOW_MMAP"] = 36
 if KERNEL_VERSION >= (6, 9):

@@ -51,6 +51,8 @@ ridge_add_planted_bug_test(append-pieces-share-a-chunk "corrupt read|two version
 ridge_add_planted_bug_test(append-saved-between-parts "divided append")
 ridge_add_planted_bug_test(change-divides-append "divided append")
 ridge_add_planted_bug_test(assumed-path-not-sent "stale path")
+ridge_add_planted_bug_test(acl-keeps-ancestor-copies "stale path")
+ridge_add_planted_bug_test(split-drops-acl "permission bypass: a split lost")
 ridge_add_planted_bug_test(chmod-keeps-ancestor-copies "stale path")
 ridge_add_planted_bug_test(rename-keeps-ancestor-copies "stale path")
 ridge_add_planted_bug_test(watch-during-revocation "stale path")

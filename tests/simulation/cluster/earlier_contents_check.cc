@@ -72,7 +72,11 @@ Task<> check_earlier_contents(SimulatedCluster& cluster, Client& admin_client) {
     CO_ASSERT_OK(
         co_await file.write(range.begin, Bytes::copy_from(contents.substr(range.begin, range.size()))));
   }
-  CO_ASSERT_OK(co_await admin_client.set_attributes({}, inode_id, {.mode = 0644}));
+  const Acl acl{0640, {{AclTag::kUser, 1002, kReadAccess}, {}}};
+  const AttributeChange change = draw_boolean(0.5) ? AttributeChange{.access_acl = encode_acl_xattr(acl)}
+                                                   : AttributeChange{.mode = 0644};
+  CO_ASSERT_ASSIGN(const Attributes public_attributes,
+                   co_await admin_client.set_attributes({}, inode_id, change));
   CO_ASSERT_ASSIGN(const auto reader, co_await connect_user(cluster, 1002));
   // A writer with small buffers has committed, so that the mirror may be stale or mixed.
   if (!has_parity &&
@@ -81,6 +85,10 @@ Task<> check_earlier_contents(SimulatedCluster& cluster, Client& admin_client) {
     const Result<FileContents> split_file = co_await reader->get_file({}, split_link);
     EXPECT_FALSE(split_file && split_file->data.to_string().find(kPrivateByte) != std::string::npos)
         << "permission bypass: a split showed overwritten bytes";
+    CO_ASSERT_ASSIGN(const InodeReply split_inode,
+                     co_await admin_client.get_namespace().lookup({}, kRootInode, split_link.name));
+    EXPECT_TRUE(split_inode.attributes.acl_entries == public_attributes.acl_entries)
+        << "permission bypass: a split lost the ACL";
     EXPECT_OK(co_await admin_client.get_namespace().unlink({}, kRootInode, split_link.name));
   }
   CO_ASSERT_OK(co_await file.close());

@@ -25,6 +25,7 @@ struct Slot {
   std::string name;
   Tree original;
   Tree replacement;
+  bool is_closed_by_acl = false;
   Phase phase = Phase::kOriginal;  // It is known to have been reached.
 };
 
@@ -37,6 +38,7 @@ class PathWorkload final : public Workload {
     for (size_t index = 0; index < kSlotCount; ++index) {
       Slot& slot = slots_[index];
       slot.name = fmt::format("slot-{}", index);
+      slot.is_closed_by_acl = index % 2 == 1;
       RIDGE_CO_ASSIGN(slot.original, co_await create_tree(client.get_namespace(), slot.name));
       RIDGE_CO_ASSIGN(slot.replacement, co_await create_tree(client.get_namespace(), "new-" + slot.name));
     }
@@ -79,7 +81,12 @@ class PathWorkload final : public Workload {
     if (phase == Phase::kReplaced) co_return {};
     const Link link{directory_id_, slot.name};
     if (phase == Phase::kOriginal) {
-      RIDGE_CO_TRY(co_await names.set_attributes({}, slot.original.top_id, {.mode = 0700}));
+      // The ACL leaves the mode as it is.
+      const Acl acl{0755, {{AclTag::kUser, kOtherUser.user_id}, {.access = kReadAccess | kExecuteAccess}}};
+      const AttributeChange change = slot.is_closed_by_acl
+                                         ? AttributeChange{.access_acl = encode_acl_xattr(acl)}
+                                         : AttributeChange{.mode = 0700};
+      RIDGE_CO_TRY(co_await names.set_attributes({}, slot.original.top_id, change));
     } else {
       const bool is_move = phase == Phase::kClosed;
       const Link source = is_move ? link : Link{directory_id_, "new-" + slot.name};

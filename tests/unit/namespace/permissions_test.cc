@@ -5,12 +5,12 @@
 namespace ridge {
 namespace {
 
-using Permissions = NamespaceFixture;
+using PermissionRules = NamespaceFixture;
 
 const Credentials kOwner{.user_id = 1000, .group_id = 100, .supplementary_group_ids = {101}};
 const Credentials kStranger{.user_id = 2000, .group_id = 200};
 
-SIMULATION_TEST_F(Permissions, ModeBitsGuardNamesAndOpens) {
+SIMULATION_TEST_F(PermissionRules, ModeBitsGuardNamesAndOpens) {
   CO_ASSERT_OK(co_await start());
   const InodeId directory_id = co_await create_directory(kRootInode, "directory", 0711, kOwner);
   const InodeId file_id = co_await create_file(directory_id, "file", 0640, kOwner);
@@ -32,7 +32,7 @@ SIMULATION_TEST_F(Permissions, ModeBitsGuardNamesAndOpens) {
                ErrorCode::kPermissionDenied);
 }
 
-SIMULATION_TEST_F(Permissions, LinuxCapabilityCoversOnlyMappedOwners) {
+SIMULATION_TEST_F(PermissionRules, LinuxCapabilityCoversOnlyMappedOwners) {
   CO_ASSERT_OK(co_await start());
   const InodeId file_id = co_await create_file(kRootInode, "file", 0600, kOwner);
   Credentials reader = kStranger;
@@ -49,7 +49,7 @@ SIMULATION_TEST_F(Permissions, LinuxCapabilityCoversOnlyMappedOwners) {
                ErrorCode::kPermissionDenied);
 }
 
-SIMULATION_TEST_F(Permissions, StickyDirectoryProtectsInodesOnAnyShard) {
+SIMULATION_TEST_F(PermissionRules, StickyDirectoryProtectsInodesOnAnyShard) {
   CO_ASSERT_OK(co_await start());
   co_await create_file(kRootInode, "mine", 0666, kStranger);
   co_await create_file(kRootInode, "file", 0666, kOwner);
@@ -66,7 +66,7 @@ SIMULATION_TEST_F(Permissions, StickyDirectoryProtectsInodesOnAnyShard) {
   }
 }
 
-SIMULATION_TEST_F(Permissions, SetGroupIdDirectoryPassesOnItsGroup) {
+SIMULATION_TEST_F(PermissionRules, SetGroupIdDirectoryPassesOnItsGroup) {
   CO_ASSERT_OK(co_await start());
   const InodeId directory_id = co_await create_directory(kRootInode, "directory", 0777, kOwner);
   CO_ASSERT_OK(co_await names->set_attributes(kOwner, directory_id, {.mode = 02777, .group_id = 101}));
@@ -80,7 +80,7 @@ SIMULATION_TEST_F(Permissions, SetGroupIdDirectoryPassesOnItsGroup) {
   EXPECT_EQ(child.mode, 02755);
 }
 
-SIMULATION_TEST_F(Permissions, AttributeChangesFollowPosixRules) {
+SIMULATION_TEST_F(PermissionRules, AttributeChangesFollowPosixRules) {
   CO_ASSERT_OK(co_await start());
   const InodeId id = co_await create_file(kRootInode, "file", 06777, kOwner);
   EXPECT_ERROR(co_await names->set_attributes(kStranger, id, {.mode = 0777}), ErrorCode::kNotPermitted);
@@ -100,7 +100,7 @@ SIMULATION_TEST_F(Permissions, AttributeChangesFollowPosixRules) {
   EXPECT_EQ((co_await names->create(special))->attributes.type, FileType::kFifo);
 }
 
-SIMULATION_TEST_F(Permissions, UserKeyIsBoundToItsUidAndToReachableInodes) {
+SIMULATION_TEST_F(PermissionRules, UserKeyIsBoundToItsUidAndToReachableInodes) {
   CO_ASSERT_OK(co_await start());
   const std::unique_ptr<TestClient> user =
       co_await connect_client({.key_id = 7, .role = Role::kUser, .user_id = 2000, .group_ids = {200}});
@@ -134,7 +134,7 @@ SIMULATION_TEST_F(Permissions, UserKeyIsBoundToItsUidAndToReachableInodes) {
 }
 
 // A link returns once it is decided, which can be before the shard of the file has applied it.
-SIMULATION_TEST_F(Permissions, NewLinkMakesAFileReachableAtOnce) {
+SIMULATION_TEST_F(PermissionRules, NewLinkMakesAFileReachableAtOnce) {
   CO_ASSERT_OK(co_await start());
   const std::unique_ptr<TestClient> user =
       co_await connect_client({.key_id = 7, .role = Role::kUser, .user_id = 2000, .group_ids = {200}});
@@ -147,7 +147,7 @@ SIMULATION_TEST_F(Permissions, NewLinkMakesAFileReachableAtOnce) {
   }
 }
 
-SIMULATION_TEST_F(Permissions, SessionBelongsToItsFirstKey) {
+SIMULATION_TEST_F(PermissionRules, SessionBelongsToItsFirstKey) {
   CO_ASSERT_OK(co_await start());
   co_await create_file(kRootInode, "file");
   const std::unique_ptr<TestClient> user =

@@ -262,6 +262,7 @@ Status MirrorService::split_file(Transaction& transaction, Inode& inode, MirrorI
                                            state_.shard.get_opens().is_open(inode.id));
   new_inode.user_id = inode.user_id;
   new_inode.group_id = inode.group_id;
+  if (!RIDGE_IS_BUG_PLANTED("split-drops-acl")) new_inode.acl_entries = inode.acl_entries;
   new_inode.access_time = inode.access_time;
   new_inode.modification_time = inode.modification_time;
   FileEdit new_edit(state_, transaction, new_inode);
