@@ -9,7 +9,7 @@
 #include "api/symlink_referents.h"
 #include "client/namespace/directory_times.h"
 #include "client/namespace/path_resolution.h"
-#include "client/namespace/tree_walk.h"
+#include "client/namespace/tree_jobs.h"
 #include "runtime/real/read_at_offset.h"
 #include "runtime/real/unique_descriptor.h"
 
@@ -317,12 +317,21 @@ Task<Status> PathRequest::remove_entry(ClientThread& thread) {
   RIDGE_CO_ASSIGN(const Link link, co_await thread.get_client().resolve_link(credentials, path_));
   if (path_.ends_with('/')) RIDGE_CO_TRY(co_await require_directory(thread, link));
   if (!has_flag(RIDGE_RECURSIVE)) co_return co_await names.unlink(credentials, link.directory_id, link.name);
+  RIDGE_CO_ASSIGN(const InodeReply root,
+                  co_await names.lookup_entry(credentials, link.directory_id, link.name));
+  if (root.attributes.type != FileType::kDirectory)
+    co_return co_await names.unlink(credentials, link.directory_id, link.name);
   Status first_failure;
-  co_await remove_tree(names, credentials, link, path_, [&](const std::string& path, const Status& status) {
-    // An entry below `path_` that is missing was removed by another caller.
-    if (status.has_error_code(ErrorCode::kNotFound) && path != path_) return;
-    if (!status && first_failure) first_failure = add_context(status.error(), path);
-  });
+  const auto keep_first_failure = [&](const std::string& path, const Status& status) {
+    const char* separator = path.empty() || path_.ends_with('/') ? "" : "/";
+    if (first_failure) first_failure = add_context(status.error(), path_ + separator + path);
+  };
+  const Status status = co_await remove_tree(thread.get_client().get_shard_caller(), credentials, link,
+                                             root.attributes.inode_id, {keep_first_failure});
+  // An override has discarded the inode, or another caller has removed it.
+  if (status.has_error_code(ErrorCode::kStaleHandle))
+    co_return co_await names.remove_directory(credentials, link.directory_id, link.name);
+  RIDGE_CO_TRY(status);
   co_return first_failure;
 }
 

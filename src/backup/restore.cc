@@ -143,6 +143,7 @@ void adapt_shard_keys(Transaction& transaction, const Incarnation& incarnation) 
   erase_prefix(transaction, make_key(FileKey::kOpenGrant));
   erase_prefix(transaction, make_key(KeyPrefix::kFileLock));
   erase_prefix(transaction, make_key(KeyPrefix::kExtended, ExtendedKey::kLockHolder));
+  erase_prefix(transaction, make_key(KeyPrefix::kExtended, ExtendedKey::kTreeJob));
   SessionTable::fence_lock_holders(transaction);
   MapTracker::schedule_full_verification(transaction);
   if (!incarnation.marker) {

@@ -24,5 +24,6 @@ void add_secret_commands(CommandLine& command_line);
 void add_server_commands(CommandLine& command_line);
 void add_status_commands(CommandLine& command_line);
 void add_top_command(CommandLine& command_line);
+void add_tree_commands(CommandLine& command_line);
 
 }  // namespace ridge

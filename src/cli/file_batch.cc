@@ -291,12 +291,7 @@ Task<> FileBatch::visit_operand(Operand operand, const Selection& selection, con
 }
 
 bool FileBatch::record_visit(const Selection& selection, InodeId inode_id) {
-  if (!selection.should_visit_inode_once) return true;
-  auto& is_visited = visited_inodes_[to_integer(inode_id) / kInodeGroupSize];
-  const size_t index = to_integer(inode_id) % kInodeGroupSize;
-  if (is_visited[index]) return false;
-  is_visited[index] = true;
-  return true;
+  return !selection.should_visit_inode_once || visited_inode_ids_.insert_id(inode_id);
 }
 
 Task<> FileBatch::visit_entry(StoreEntry entry, const EntryVisitor& visitor) {
@@ -312,6 +307,13 @@ Task<Status> FileBatch::visit_listed_entry(const EntryVisitor& visitor, const St
   co_return !reply && is_removal_error(reply.error()) ? Status() : status;
 }
 
+Task<bool> FileBatch::check_nested_mounts(const StoreEntry& root) {
+  if (root.text.starts_with(kStorePrefix)) co_return true;
+  const Status status = co_await run_blocking(std::bind_front(check_no_nested_mount, root.text));
+  if (!status) co_await report_failure(get_file_name(root), status.error());
+  co_return status.has_value();
+}
+
 Task<> FileBatch::visit_tree(const StoreEntry& root, const Selection& selection, const EntryVisitor& visitor,
                              bool should_skip_root) {
   const FileType type = root.attributes.type;
@@ -319,15 +321,10 @@ Task<> FileBatch::visit_tree(const StoreEntry& root, const Selection& selection,
   const bool should_visit_root = is_selected(selection, type) && !should_skip_root;
   if (!should_walk && !should_visit_root)
     co_await report_failure(get_file_name(root), make_type_error(selection, type == FileType::kDirectory));
-  if (should_walk && options_.is_mutating && !root.text.starts_with(kStorePrefix)) {
-    if (const Status status = co_await run_blocking(std::bind_front(check_no_nested_mount, root.text));
-        !status)
-      co_return co_await report_failure(get_file_name(root), status.error());
-  }
+  if (should_walk && options_.is_mutating && !co_await check_nested_mounts(root)) co_return;
   if (should_visit_root && !record_visit(selection, root.attributes.inode_id)) co_return;
-  if (should_visit_root && !selection.is_postorder) co_await visit_entry(root, visitor);
+  if (should_visit_root) co_await visit_entry(root, visitor);
   if (should_walk) co_await walk_directory(root, selection, visitor);
-  if (should_visit_root && selection.is_postorder) co_await visit_entry(root, visitor);
 }
 
 Task<> FileBatch::walk_directory(const StoreEntry& root, const Selection& selection,
@@ -348,23 +345,16 @@ Task<> FileBatch::walk_directory(const StoreEntry& root, const Selection& select
                        listed_entry_visitor);
   };
   TreeVisitor tree_visitor{
-      .visit_entry =
-          [&](const TreeEntry& found) {
-            return selection.is_postorder && found.entry.type == FileType::kDirectory ? skip_entry()
-                                                                                      : visit(found);
-          },
+      .visit_entry = visit,
       .report_error =
           [&](const std::string& path, const Error& error) {
             // A subdirectory that was removed during the walk has no entries.
             if (is_removal_error(error) && path != root.path) return;
-            // For `rm`, a moved directory has left the tree, or makes the removal of its new parent fail.
-            if (error.code == ErrorCode::kConflict && selection.is_postorder) return;
             report_.add_failure({path, get_text(path)}, add_context(error, "cannot list the directory"));
           },
       .should_include_attributes = selection.needs_attributes || selection.should_visit_inode_once,
       .should_skip_moved_directories = options_.is_mutating,
       .max_concurrent_visit_count = kMaxConcurrentFileCount};
-  if (selection.is_postorder) tree_visitor.leave_directory = visit;
   const Semaphore::Permit permit = co_await walk_permits_.acquire();
   co_await walk_tree(session_->get_namespace(), session_->get_credentials(), root.attributes.inode_id,
                      root.path, std::move(tree_visitor));

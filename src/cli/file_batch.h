@@ -3,12 +3,10 @@
 // The shared implementation of commands on files: streaming operands, concurrency, per-file results,
 // progress, interruption and exit codes.
 
-#include <absl/container/flat_hash_map.h>
-
-#include <bitset>
 #include <functional>
 #include <optional>
 
+#include "base/inode_set.h"
 #include "cli/file_report.h"
 #include "cli/operands.h"
 #include "cli/path_resolver.h"
@@ -40,7 +38,6 @@ struct Selection {
   bool is_recursive = false;
   bool needs_attributes = false;
   bool should_visit_inode_once = false;  // Skips repeated and overlapping PATHs, and further hard links.
-  bool is_postorder = false;             // A directory is visited after its contents.
 };
 
 // Returns the error for an operand that `selection` does not include.
@@ -90,6 +87,10 @@ class FileBatch {
   Task<Status> visit_operands(OperandVisitor visitor, size_t max_concurrent_count = kMaxConcurrentFileCount);
   // Runs `task` as a Job and reports its error, unless the command is stopping.
   Task<> run_job(FileName name, Task<Status> task);
+  // Bounds the number of trees that are walked at once, by this process or as jobs on the servers.
+  Semaphore::Awaiter acquire_walk_permit() { return walk_permits_.acquire(); }
+  // Call it before a change of all below `root`. Reports a failure and returns false if that covers a mount.
+  Task<bool> check_nested_mounts(const StoreEntry& root);
 
   Task<Operand> parse_operand(std::string text);
   // Fails unless the operand names a path of the connected cluster.
@@ -138,9 +139,7 @@ class FileBatch {
   std::unique_ptr<Session> session_;
   std::optional<PathResolver> resolver_;
 
-  // Inode numbers are dense, so this takes a few bits for each file.
-  static constexpr size_t kInodeGroupSize = 128;
-  absl::flat_hash_map<uint64_t, std::bitset<kInodeGroupSize>> visited_inodes_;
+  InodeSet visited_inode_ids_;
   Semaphore job_permits_{kMaxConcurrentFileCount};
   Semaphore walk_permits_{16};
   size_t job_count_ = 0;
@@ -149,6 +148,11 @@ class FileBatch {
   Condition state_changed_;
 };
 
+// Returns the `path` and `text` of what `relative_path` names below `root`.
+inline StoreEntry get_descendant(const StoreEntry& root, std::string_view relative_path) {
+  if (relative_path.empty()) return {root.path, root.text};
+  return {join_path(root.path, relative_path), join_path(root.text, relative_path)};
+}
 inline FileName get_file_name(const StoreEntry& entry) { return {entry.path, entry.text}; }
 inline FileName get_file_name(const Operand& operand) {
   return {operand.store_path.empty() ? operand.text : operand.store_path, operand.text};

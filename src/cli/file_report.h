@@ -31,8 +31,8 @@ class FileReport {
   void add_failure(FileName name, const Error& error, const Json& fields = Json::object());
   // For a command that changes nothing: prints `object` or `line`.
   void add_object(const Json& object, std::string_view line);
-  // Counts a file whose output the command has written itself.
-  void count_success() { ++success_count_; }
+  // Counts files that need no output, or whose output the command has written itself.
+  void count_success(uint64_t file_count = 1) { success_count_ += file_count; }
   void count_bytes(uint64_t byte_count) { byte_count_ += byte_count; }
 
   uint64_t get_result_count() const { return success_count_ + refusal_count_ + error_count_; }

@@ -92,6 +92,7 @@ int main(int argument_count, char** arguments) {
   add_copy_command(command_line);
   add_listing_commands(command_line);
   add_namespace_commands(command_line);
+  add_tree_commands(command_line);
   add_layout_commands(command_line);
   add_mirror_commands(command_line);
   add_status_commands(command_line);

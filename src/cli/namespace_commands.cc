@@ -3,6 +3,7 @@
 #include "api/symlink_referents.h"
 #include "cli/commands.h"
 #include "cli/file_command.h"
+#include "cli/tree_commands.h"
 
 namespace ridge {
 namespace {
@@ -218,9 +219,10 @@ Task<> remove_operand(FileBatch& batch, const RemoveArguments& arguments, Operan
     co_return;
   }
   if (!entry) co_return co_await batch.report_failure(get_file_name(operand), entry.error());
-  co_await batch.visit_tree(
-      *entry, {.types = Selection::Types::kAll, .is_recursive = arguments.is_recursive, .is_postorder = true},
-      std::bind_front(remove_entry, std::ref(batch), std::cref(arguments)));
+  if (entry->attributes.type == FileType::kDirectory && arguments.is_recursive && !arguments.is_dry_run)
+    co_return co_await remove_directory_tree(batch, *entry, arguments.should_ignore_missing);
+  co_await batch.visit_tree(*entry, {.types = Selection::Types::kAll, .is_recursive = arguments.is_recursive},
+                            std::bind_front(remove_entry, std::ref(batch), std::cref(arguments)));
 }
 
 Task<Status> run_remove(FileBatch& batch, const RemoveArguments& arguments) {

@@ -53,13 +53,13 @@ Result<Inode*> InodeTable::load_directory(Transaction& transaction, InodeId dire
 }
 
 void InodeTable::store_layout(Transaction& transaction, const Inode& inode) {
+  update_charge(transaction, inode.id, get_charge(inode));
   leases_.recall_all_leases(inode.id);
   transaction.put(make_inode_key(inode.id), encode(inode));
 }
 
 void InodeTable::store(Transaction& transaction, const Inode& inode) {
   if (change_observer_) change_observer_(inode.id, &inode);
-  update_charge(transaction, inode.id, get_charge(inode));
   store_layout(transaction, inode);
   if (!inode.directory) return;
   changed_directory_ids_.erase(inode.id);

@@ -130,8 +130,11 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
                            get_runtime().get_wall_time()};
     bool is_replay = false;
     leases_.begin_request(header);
-    Result<std::string> result =
-        is_mutation ? execute_mutation(context, header, run_body, is_replay) : run_body(context);
+    const bool is_internal = is_mutation && &identity == &internal_identity_;
+    if (is_internal) leadership_.mark_transaction_as_write();
+    Result<std::string> result = is_mutation && !is_internal
+                                     ? execute_mutation(context, header, run_body, is_replay)
+                                     : run_body(context);
     LeaseTable::Dependencies dependencies = leases_.finish_request(is_replay);
     const bool should_wait = intent_locks_->take_wait_request();
     const std::optional<QuotaEnforcer::Demand> demand = quotas_->take_demand();

@@ -97,6 +97,9 @@ class Shard {
   Task<Result<std::string>> run_encoded_mutation(const Identity& identity, const RequestHeader& header,
                                                  InodeId subject_id, RequestBody<std::string> body,
                                                  ReplyBarrier* barrier = nullptr);
+  // For a mutation that the leader starts itself, and that is harmless to repeat. With this very object as
+  // its identity, it needs no session, and its result is not stored.
+  const Identity& get_internal_identity() const { return internal_identity_; }
   // Applies `header.range_releases`. run_mutation() and run_read() call it.
   void release_range_leases(const Identity& identity, const RequestHeader& header);
   // Returns kPermissionDenied if `caller` has a user key and may not search a directory above the inode.
@@ -153,6 +156,7 @@ class Shard {
   Leadership& leadership_;
   ClusterConnection& connection_;
   ShardOptions options_;
+  const Identity internal_identity_{.role = Role::kServer};
   FenceChecker fence_checker_{id_, connection_, options_.session_timeout};
   OpenTable opens_;
   FileReadTable file_reads_;

@@ -4,6 +4,8 @@
 
 #include "meta/change_log/replay.h"
 #include "meta/files/reclamation/restored_deletions.h"
+#include "meta/jobs/job_coordinator.h"
+#include "meta/jobs/step_runner.h"
 #include "meta/leases/range_lease_service.h"
 #include "meta/namespace/namespace.h"
 #include "meta/session_table.h"
@@ -18,14 +20,18 @@ using ShardServiceMap = absl::btree_map<ShardId, ShardService*>;
 class ShardService final : public LeaderService {
  public:
   ShardService(Leadership& leadership, RpcServer& server, ClusterConnection& connection,
-               const ShardOptions& options, const FileOptions& file_options, ShardServiceMap& leaders)
+               const ShardOptions& options, const FileOptions& file_options, ShardServiceMap& leaders,
+               Semaphore& job_turns)
       : leaders_(leaders),
         shard_(leadership, connection, options, server.get_cluster_secret()),
         files_(shard_, file_options),
         namespace_(shard_, files_),
+        step_runner_(namespace_, job_turns),
         service_(server, get_route(shard_.get_id())) {
     files_.add_handlers(service_, namespace_);
     namespace_.add_handlers(service_);
+    step_runner_.add_handlers(service_);
+    job_coordinator_.add_handlers(service_);
     service_.add_handler(&shard_.get_audit_log(), &AuditLog::read_page);
     service_.add_handler(this, &ShardService::handle_close_session);
     service_.add_handler(this, &ShardService::handle_abandon_mutations);
@@ -143,6 +149,8 @@ class ShardService final : public LeaderService {
   Shard shard_;
   FileStore files_;
   Namespace namespace_;
+  TreeStepRunner step_runner_;
+  TreeJobCoordinator job_coordinator_{namespace_};
   RpcService service_;
   absl::btree_map<std::pair<SessionId, uint64_t>, DeferredReport>
       deferred_reports_;  // By session and key id.
@@ -198,8 +206,8 @@ class ShardHost::Implementation {
   }
 
   std::unique_ptr<LeaderService> create_service(Leadership& leadership) {
-    return std::make_unique<ShardService>(leadership, server_, connection_, options_, file_options_,
-                                          leaders_);
+    return std::make_unique<ShardService>(leadership, server_, connection_, options_, file_options_, leaders_,
+                                          job_turns_);
   }
 
  private:
@@ -229,6 +237,7 @@ class ShardHost::Implementation {
   ShardOptions options_;
   FileOptions file_options_;
   ShardServiceMap leaders_;
+  Semaphore job_turns_{1};
   RpcService service_;
 };
 

@@ -15,6 +15,29 @@ namespace ridge {
 inline constexpr ShardId kQuotaShard = get_shard_id(kRootInode);
 inline constexpr size_t kMaxQuotaCount = 16384;
 
+// Totals over the regular files that have a name. Targets that are only down do not count as damage. The
+// operators wrap around.
+struct TreeTotals {
+  uint64_t file_count = 0;
+  uint64_t logical_bytes = 0;
+  uint64_t unprotected_file_count = 0;
+  uint64_t lost_file_count = 0;
+
+  bool operator==(const TreeTotals&) const = default;
+  TreeTotals operator+(TreeTotals other) const {
+    return {file_count + other.file_count, logical_bytes + other.logical_bytes,
+            unprotected_file_count + other.unprotected_file_count, lost_file_count + other.lost_file_count};
+  }
+  TreeTotals operator-() const {
+    return {-file_count, -logical_bytes, -unprotected_file_count, -lost_file_count};
+  }
+  // Adds `other`. `logical_bytes` saturates at UINT64_MAX.
+  void add_saturated(TreeTotals other) {
+    *this = *this + other;
+    if (logical_bytes < other.logical_bytes) logical_bytes = UINT64_MAX;
+  }
+};
+
 // The operators wrap around, so a Usage can also be a negative difference.
 struct Usage {
   uint64_t byte_count = 0;      // The sum of the sizes of the regular files.
@@ -22,17 +45,27 @@ struct Usage {
   int64_t byte_count_high = 0;  // Bits 64 to 127 of `byte_count`. 16 files of the maximum size reach them.
   int64_t orphan_count =
       0;  // Files without a name. They keep the counter of their directory, with its trees.
+  TreeTotals totals;
+  uint64_t foreign_link_count = 0;  // Names of regular files that count in another directory.
 
   bool operator==(const Usage&) const = default;
   Usage operator+(Usage other) const {
     const bool has_carry = byte_count + other.byte_count < byte_count;
-    return {byte_count + other.byte_count, file_count + other.file_count,
-            byte_count_high + other.byte_count_high + int64_t{has_carry}, orphan_count + other.orphan_count};
+    return {byte_count + other.byte_count,
+            file_count + other.file_count,
+            byte_count_high + other.byte_count_high + int64_t{has_carry},
+            orphan_count + other.orphan_count,
+            totals + other.totals,
+            foreign_link_count + other.foreign_link_count};
   }
   Usage operator-(Usage other) const {
     const bool has_borrow = byte_count < other.byte_count;
-    return {byte_count - other.byte_count, file_count - other.file_count,
-            byte_count_high - other.byte_count_high - int64_t{has_borrow}, orphan_count - other.orphan_count};
+    return {byte_count - other.byte_count,
+            file_count - other.file_count,
+            byte_count_high - other.byte_count_high - int64_t{has_borrow},
+            orphan_count - other.orphan_count,
+            totals + -other.totals,
+            foreign_link_count - other.foreign_link_count};
   }
   // Returns the two members that have limits. `byte_count` saturates at UINT64_MAX.
   Usage get_saturated_counts() const { return {byte_count_high > 0 ? UINT64_MAX : byte_count, file_count}; }

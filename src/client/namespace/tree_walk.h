@@ -24,8 +24,6 @@ struct TreeEntry {
 struct TreeVisitor {
   // Called for every entry below the root, a directory before its contents. Many calls run concurrently.
   std::function<Task<>(const TreeEntry&)> visit_entry;
-  // Optional. Called for a directory below the root once all calls for its contents have finished.
-  std::function<Task<>(const TreeEntry&)> leave_directory;
   // Called for a directory that cannot be listed. The walk continues.
   std::function<void(const std::string& path, const Error&)> report_error;
   bool should_include_attributes = false;
@@ -37,10 +35,5 @@ struct TreeVisitor {
 
 Task<> walk_tree(NamespaceClient& client, Credentials credentials, InodeId root_id, std::string root_path,
                  TreeVisitor visitor);
-
-// `rm -r` of the entry `link`, whose path is `path`. Calls `report_result` for each entry that it removed or
-// failed to remove, and continues after errors.
-Task<> remove_tree(NamespaceClient& client, Credentials credentials, Link link, std::string path,
-                   std::function<void(const std::string& path, const Status&)> report_result);
 
 }  // namespace ridge

@@ -41,6 +41,8 @@ Task<Result<EmptyReply>> handle_relink_inode(Namespace& services, const Identity
 // Loads an inode of this shard once no cross-shard transaction is about to change it.
 Result<Inode> load_unlocked_inode(Shard& shard, Transaction& transaction, InodeId inode_id);
 
+Task<Status> plan_remove(Namespace& services, Plan& plan, const RemoveRequest& request);
+
 // The caller holds the directory move lock, so the ancestors of `new_parent_id` cannot change.
 Task<Status> check_no_cycle(Namespace& services, Plan& plan, InodeId moved_id, InodeId new_parent_id);
 

@@ -3,7 +3,6 @@
 #include "meta/namespace/planning.h"
 
 namespace ridge {
-namespace {
 
 Task<Status> plan_remove(Namespace& services, Plan& plan, const RemoveRequest& request) {
   const Link link{request.directory_id, request.name};
@@ -16,8 +15,6 @@ Task<Status> plan_remove(Namespace& services, Plan& plan, const RemoveRequest& r
   plan_entry_change(services, plan, link, inspection, {});
   co_return co_await plan_unlinking(services, plan, link, inspection);
 }
-
-}  // namespace
 
 Task<Result<EmptyReply>> handle_remove(Namespace& services, const Identity& identity, RemoveRequest& request,
                                        ReplyBarrier& barrier) {

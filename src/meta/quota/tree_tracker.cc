@@ -191,26 +191,14 @@ Task<Result<uint64_t>> TreeTracker::resolve_counters(CounterKind kind) {
   co_return moved_count;
 }
 
-// A counter can lack a multiple of 2^64 bytes only while the shard's files have that many.
-Task<> TreeTracker::check_for_overflow() {
-  Leadership& leadership = shard_.get_leadership();
-  UsageLedger::Header header = ledger_.get_header(*BackgroundTransaction(leadership));
-  if (header.is_overflow_excluded) co_return;
-  Usage total;
-  for (InodeId first_id{}; first_id < header.counted_end_id; co_await yield_now()) {
-    const InodeTable::Page page = shard_.get_inodes().scan(*BackgroundTransaction(leadership), first_id,
-                                                           header.counted_end_id, kPageSize);
-    for (const Inode& inode : page.inodes) total += get_charge(inode).usage;
-    first_id = page.end_id;
-  }
-  // The margin covers the sizes that change during the scan.
-  if (total.get_saturated_counts().byte_count > UINT64_MAX / 2) header.counted_end_id = {};
-  header.is_overflow_excluded = true;
-  ledger_.put_header(*BackgroundTransaction(leadership), header);
-}
-
 Task<> TreeTracker::count_old_inodes() {
   Leadership& leadership = shard_.get_leadership();
+  if (UsageLedger::Header header = ledger_.get_header(*BackgroundTransaction(leadership));
+      header.counter_version < kCounterVersion) {
+    header.counter_version = kCounterVersion;
+    header.counted_end_id = {};
+    ledger_.put_header(*BackgroundTransaction(leadership), header);
+  }
   while (ledger_.get_header(*BackgroundTransaction(leadership)).counted_end_id == InodeId{}) {
     if (!ledger_.erase_counters(*BackgroundTransaction(leadership), kPageSize)) break;
     co_await yield_now();
@@ -233,7 +221,6 @@ Task<> TreeTracker::count_old_inodes() {
 
 Task<> TreeTracker::update_counters() {
   co_await yield_now();
-  co_await check_for_overflow();
   co_await count_old_inodes();
   Leadership& leadership = shard_.get_leadership();
   while (true) {
@@ -256,8 +243,7 @@ Task<> TreeTracker::update_counters() {
 
 bool TreeTracker::is_usage_exact(Transaction& transaction) {
   const UsageLedger::Header& header = ledger_.get_header(transaction);
-  return header.is_overflow_excluded && header.counted_end_id == kEndInodeId &&
-         header.resolved_tree_version == table_.tree_version &&
+  return header.is_complete() && header.resolved_tree_version == table_.tree_version &&
          ledger_.scan_counters(transaction, {CounterKind::kUnresolved, 0}, 1).empty();
 }
 

@@ -49,7 +49,6 @@ class TreeTracker {
   Task<Status> resolve_page(uint64_t& moved_count, const CounterPage& page);
   static Task<Status> add_page_usage(AncestorReader& ancestors, Usage& usage, const CounterPage& page);
   Task<> update_counters();
-  Task<> check_for_overflow();
   Task<> count_old_inodes();
 
   Shard& shard_;

@@ -14,23 +14,57 @@ constexpr size_t kMaxAnnouncedDirectoryCount = 8192;
 std::string make_counter_key(CounterKey key) { return make_key(KeyPrefix::kUsage, key.first, key.second); }
 
 uint64_t compute_weighted_sum(CounterKey key, Usage usage) {
-  return (absl::HashOf(key, 0) | 1) * usage.byte_count + (absl::HashOf(key, 1) | 1) * usage.file_count;
+  const TreeTotals& totals = usage.totals;
+  uint64_t sum = 0;
+  for (size_t index = 0; const uint64_t value :
+                         {usage.byte_count, usage.file_count, usage.foreign_link_count, totals.file_count,
+                          totals.logical_bytes, totals.unprotected_file_count, totals.lost_file_count})
+    sum += (absl::HashOf(key, index++) | 1) * value;
+  return sum;
+}
+
+// Calls visitor(key, usage) for each counter that includes `charge`, apart from those of trees.
+template <typename Visitor>
+void visit_counters(InodeId inode_id, const Charge& charge, Visitor visitor) {
+  using enum CounterKind;
+  visitor({kDirectory, to_integer(charge.directory_id)}, charge.usage);
+  visitor({kOwner, charge.user_id}, charge.usage);
+  for (const InodeId directory_id : charge.foreign_directory_ids)
+    visitor({kDirectory, to_integer(directory_id)}, {.foreign_link_count = 1});
+  if (charge.needs_operator) visitor({kNeedsOperator, to_integer(inode_id)}, {.file_count = 1});
 }
 
 }  // namespace
 
-Charge get_charge(const Inode& inode) {
-  const uint64_t size = inode.contents.layout.size;
-  if (!inode.links.empty()) return {inode.links.front().directory_id, inode.user_id, {size, 1}};
-  return {inode.former_directory_id,
-          inode.user_id,
-          {.byte_count = size - std::min(size, inode.size_at_unlink), .orphan_count = 1}};
+TreeTotals get_tree_totals(const Inode& inode) {
+  if (inode.type != FileType::kRegular || inode.links.empty()) return {};
+  const FileLayout& layout = inode.contents.layout;
+  return {1, layout.size, !is_file_protected(layout), layout.chunk_counts.lost > 0};
 }
 
-void UsageLedger::Audit::add_charge(const Charge& charge) {
-  difference +=
-      compute_weighted_sum({CounterKind::kDirectory, to_integer(charge.directory_id)}, charge.usage) +
-      compute_weighted_sum({CounterKind::kOwner, charge.user_id}, charge.usage);
+Charge get_charge(const Inode& inode) {
+  const FileLayout& layout = inode.contents.layout;
+  if (inode.links.empty()) {
+    return {inode.former_directory_id,
+            inode.user_id,
+            {.byte_count = layout.size - std::min(layout.size, inode.size_at_unlink), .orphan_count = 1}};
+  }
+  Charge charge{inode.links.front().directory_id, inode.user_id, {layout.size, 1}};
+  if (inode.type != FileType::kRegular) return charge;
+  charge.usage.totals = get_tree_totals(inode);
+  for (const Link& link : inode.links) {
+    if (link.directory_id != charge.directory_id && !RIDGE_IS_BUG_PLANTED("totals-ignore-foreign-links"))
+      charge.foreign_directory_ids.push_back(link.directory_id);
+  }
+  charge.needs_operator = layout.failed_save != FailedSave::kNone || layout.chunk_counts.lost > 0 ||
+                          (charge.usage.totals.unprotected_file_count > 0 && layout.chunk_counts.total > 0 &&
+                           !has_redundancy(layout));
+  return charge;
+}
+
+void UsageLedger::Audit::add_charge(InodeId inode_id, const Charge& charge) {
+  visit_counters(inode_id, charge,
+                 [this](CounterKey key, Usage usage) { difference += compute_weighted_sum(key, usage); });
 }
 
 void UsageLedger::Audit::add_counter(CounterKey key, const UsageCounter& counter) {
@@ -58,7 +92,7 @@ void UsageLedger::set_resolved_tree_version(Transaction& transaction, uint64_t t
 bool UsageLedger::erase_counters(Transaction& transaction, size_t limit) {
   using enum CounterKind;
   bool has_erased = false;
-  for (const CounterKind kind : {kDirectory, kOwner, kTree, kUnresolved}) {
+  for (const CounterKind kind : {kDirectory, kNeedsOperator, kOwner, kTree, kUnresolved}) {
     for (const auto& [id, counter] : scan_counters(transaction, {kind, 0}, limit)) {
       transaction.erase(make_counter_key({kind, id}));
       counters_.erase({kind, id});
@@ -77,11 +111,7 @@ UsageLedger::CachedCounter& UsageLedger::load_counter(Transaction& transaction, 
 void UsageLedger::add_usage(Transaction& transaction, CounterKey key, Usage change) {
   if (change == Usage()) return;
   CachedCounter& cached = load_counter(transaction, key);
-  Usage& usage = cached.counter.usage;
-  usage += change;
-  // Counters from before format version 4 lack these parts of the charges that are now subtracted.
-  usage.byte_count_high = std::max<int64_t>(usage.byte_count_high, 0);
-  usage.orphan_count = std::max<int64_t>(usage.orphan_count, 0);
+  cached.counter.usage += change;
   if (!std::exchange(cached.is_dirty, true)) dirty_keys_.push_back(key);
   if (audit_ && key < audit_->end_key) audit_->add_counter(key, {change, cached.counter.tree_ids});
   for (const InodeId tree_id : cached.counter.tree_ids)
@@ -109,17 +139,23 @@ void UsageLedger::add_directory_usage(Transaction& transaction, InodeId director
   add_usage(transaction, key, change);
 }
 
-void UsageLedger::replace_charge(Transaction& transaction, InodeId inode_id, Charge old_charge,
+void UsageLedger::replace_charge(Transaction& transaction, InodeId inode_id, const Charge& old_charge,
                                  const Charge& new_charge) {
   if (old_charge == new_charge || inode_id >= get_header(transaction).counted_end_id) return;
-  if (RIDGE_IS_BUG_PLANTED("usage-ignores-chown")) old_charge.user_id = new_charge.user_id;
-  old_charge.usage = Usage() - old_charge.usage;
+  const auto add_change = [&](CounterKey key, Usage change) {
+    if (audit_ && inode_id < audit_->end_inode_id) audit_->difference += compute_weighted_sum(key, change);
+    if (key.first == CounterKind::kDirectory)
+      add_directory_usage(transaction, InodeId{key.second}, change);
+    else
+      add_usage(transaction, key, change);
+  };
   // In this order, a directory's counter does not pass through zero, where it loses its trees.
-  for (const Charge& charge : {new_charge, old_charge}) {
-    if (audit_ && inode_id < audit_->end_inode_id) audit_->add_charge(charge);
-    add_directory_usage(transaction, charge.directory_id, charge.usage);
-    add_usage(transaction, {CounterKind::kOwner, charge.user_id}, charge.usage);
-  }
+  visit_counters(inode_id, new_charge, add_change);
+  visit_counters(inode_id, old_charge, [&](CounterKey key, Usage usage) {
+    if (key.first == CounterKind::kOwner && RIDGE_IS_BUG_PLANTED("usage-ignores-chown"))
+      key.second = new_charge.user_id;
+    add_change(key, Usage() - usage);
+  });
 }
 
 absl::btree_map<uint64_t, UsageCounter> UsageLedger::scan_counters(Transaction& transaction,

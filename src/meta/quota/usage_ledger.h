@@ -19,14 +19,24 @@ struct Charge {
   InodeId directory_id{};
   uint32_t user_id = 0;
   Usage usage;
+  std::vector<InodeId> foreign_directory_ids;  // Of a regular file's names outside `directory_id`.
+  bool needs_operator = false;                 // See CounterKind::kNeedsOperator.
 
   bool operator==(const Charge&) const = default;
 };
 
+// All members are zero unless `inode` is a regular file with a name.
+TreeTotals get_tree_totals(const Inode& inode);
 Charge get_charge(const Inode& inode);
+
+// A shard whose header has a lower value counts all of its inodes again.
+inline constexpr uint32_t kCounterVersion = 1;
 
 enum class CounterKind : uint8_t {
   kDirectory = 'd',
+  // By inode id. Not zero for a named file that is lost, has a failed save or has no redundancy. Every other
+  // unprotected file is in the resync queue.
+  kNeedsOperator = 'f',
   kOwner = 'o',
   kTree = 't',
   kUnresolved = 'u',  // Not zero while the trees of a directory's counter are unknown.
@@ -46,8 +56,12 @@ class UsageLedger {
     // Inodes from this id on are not counted yet, because an earlier format version stored them.
     InodeId counted_end_id{};
     uint64_t resolved_tree_version = 0;  // The QuotaTable::tree_version that all directories follow.
-    // No counter has wrapped around at 2^64 bytes, as those of format version 3 could.
-    bool is_overflow_excluded = false;
+    bool is_overflow_excluded = false;   // Only format version 4 used it.
+    uint32_t counter_version = 0;
+
+    bool is_complete() const {
+      return counter_version >= kCounterVersion && to_integer(counted_end_id) == UINT64_MAX;
+    }
   };
 
   // A comparison in progress. It follows the changes of the inodes and counters that it has passed.
@@ -56,7 +70,7 @@ class UsageLedger {
     CounterKey end_key{};
     uint64_t difference = 0;  // Of weighted sums. It ends at zero if all counters are right.
 
-    void add_charge(const Charge& charge);
+    void add_charge(InodeId inode_id, const Charge& charge);
     void add_counter(CounterKey key, const UsageCounter& counter);
   };
 
@@ -73,7 +87,7 @@ class UsageLedger {
   // Erases up to `limit` counters of each kind. Returns false if there were none.
   bool erase_counters(Transaction& transaction, size_t limit);
 
-  void replace_charge(Transaction& transaction, InodeId inode_id, Charge old_charge,
+  void replace_charge(Transaction& transaction, InodeId inode_id, const Charge& old_charge,
                       const Charge& new_charge);
   // The result is valid until the next flush().
   const UsageCounter& get_counter(Transaction& transaction, CounterKey key) {

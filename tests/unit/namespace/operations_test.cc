@@ -1,6 +1,7 @@
 #include <set>
 
 #include "client/namespace/path_resolution.h"
+#include "client/namespace/tree_jobs.h"
 #include "client/namespace/tree_walk.h"
 #include "unit/namespace/fixture.h"
 
@@ -207,7 +208,7 @@ SIMULATION_TEST_F(Operations, PathsFollowSymbolicLinksAndDots) {
   EXPECT_ERROR(co_await make_directories(*names, kRoot, "/absolute", 0755), ErrorCode::kNotDirectory);
 }
 
-SIMULATION_TEST_F(Operations, RemovesATreeThatIsWiderAndDeeperThanTheTaskBound) {
+SIMULATION_TEST_F(Operations, RemovesAWideAndDeepTree) {
   CO_ASSERT_OK(co_await start());
   const InodeId top_id = co_await create_directory(kRootInode, "top");
   std::multiset<std::string> expected_paths{"/top"};
@@ -222,11 +223,12 @@ SIMULATION_TEST_F(Operations, RemovesATreeThatIsWiderAndDeeperThanTheTaskBound) 
   CO_ASSERT_OK(co_await names->make_symlink(kRoot, top_id, "symlink", "/"));
   expected_paths.insert("/top/symlink");
   std::multiset<std::string> removed_paths;
-  co_await remove_tree(*names, kRoot, {kRootInode, "top"}, "/top",
-                       [&](const std::string& path, const Status& status) {
-                         EXPECT_OK(status);
-                         removed_paths.insert(path);
-                       });
+  const auto add_path = [&](const std::string& path, const Status& status) {
+    EXPECT_OK(status);
+    removed_paths.insert(path.empty() ? "/top" : "/top/" + path);
+  };
+  EXPECT_OK(co_await remove_tree(client->caller, kRoot, {kRootInode, "top"}, top_id,
+                                 {.report_result = add_path, .should_report_successes = true}));
   EXPECT_EQ(removed_paths, expected_paths);
   CO_ASSERT_ASSIGN(const CheckNamespaceReply report, co_await names->check_namespace());
   EXPECT_EQ(report.inode_count, 1);

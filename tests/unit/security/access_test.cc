@@ -13,6 +13,7 @@
 #include "protocol/save_check_messages.h"
 #include "protocol/shard_admin_messages.h"
 #include "protocol/space_messages.h"
+#include "protocol/tree_job_messages.h"
 #include "protocol/write_set_messages.h"
 #include "protocol/writer_resync_messages.h"
 #include "replica/export_messages.h"
@@ -299,6 +300,9 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                RestoreFileRequest::kMethod,
                                                WaitForFileRequest::kMethod,
                                                ListMovedInodesRequest::kMethod,
+                                               StartTreeJobRequest::kMethod,
+                                               PollTreeJobRequest::kMethod,
+                                               GetTreeTotalsRequest::kMethod,
                                                GetShardStatusRequest::kMethod,
                                                WaitForShardRequest::kMethod,
                                                CountExposedFilesRequest::kMethod,

@@ -19,6 +19,7 @@
 #include "protocol/save_check_messages.h"
 #include "protocol/shard_admin_messages.h"
 #include "protocol/storage_messages.h"
+#include "protocol/tree_job_messages.h"
 #include "simulation/cluster/random.h"
 #include "support/seeds.h"
 #include "support/simulated_cluster.h"
@@ -98,6 +99,9 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<ListLockHoldersRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForFileRequest>,
                                 &RequestFuzzer::send_to_shard<ListMovedInodesRequest>,
+                                &RequestFuzzer::send_to_shard<StartTreeJobRequest>,
+                                &RequestFuzzer::send_to_shard<PollTreeJobRequest>,
+                                &RequestFuzzer::send_to_shard<GetTreeTotalsRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForInvalidationRequest>,
                                 &RequestFuzzer::send_to_shard<LeaseRangeRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForShardRequest>,

@@ -1,0 +1,85 @@
+// du, and the job of rm -r.
+
+#include "cli/tree_commands.h"
+
+#include <fmt/format.h>
+
+#include "admin/cluster_view.h"
+#include "cli/commands.h"
+#include "cli/file_command.h"
+#include "client/namespace/tree_jobs.h"
+
+namespace ridge {
+namespace {
+
+Task<bool> count_progress(FileBatch& batch, uint64_t success_count) {
+  batch.get_report().count_success(success_count);
+  return batch.wait_for_admission();
+}
+
+void report_result(FileBatch& batch, const StoreEntry& root, const std::string& path, const Status& status) {
+  const StoreEntry entry = get_descendant(root, path);
+  if (status)
+    batch.get_report().add_success(get_file_name(entry), "removed");
+  else
+    batch.get_report().add_failure(get_file_name(entry), status.error());
+}
+
+TreeJobObserver make_observer(FileBatch& batch, const StoreEntry& root) {
+  return {std::bind_front(report_result, std::ref(batch), std::cref(root)),
+          std::bind_front(count_progress, std::ref(batch))};
+}
+
+Task<Status> run_removal(FileBatch& batch, const StoreEntry& root, bool should_ignore_missing) {
+  Session& session = batch.get_session();
+  TreeJobObserver observer = make_observer(batch, root);
+  observer.should_report_successes = batch.is_json() || batch.get_arguments().is_verbose;
+  const Status status =
+      co_await remove_tree(session.get_client().get_shard_caller(), session.get_credentials(), root.link,
+                           root.attributes.inode_id, std::move(observer));
+  if (status.has_error_code(ErrorCode::kStaleHandle))  // Another caller has removed it.
+    co_return should_ignore_missing ? Status() : make_not_found_error(root.link.name);
+  co_return status.has_error_code(ErrorCode::kInterrupted) && batch.is_stopping() ? Status() : status;
+}
+
+Task<Status> print_totals(FileBatch& batch, const StoreEntry& entry) {
+  const Semaphore::Permit permit = co_await batch.acquire_walk_permit();
+  Session& session = batch.get_session();
+  RIDGE_CO_ASSIGN(const TreeTotals totals,
+                  co_await measure_tree(session.get_client().get_shard_caller(), session.get_credentials(),
+                                        entry.attributes.inode_id, make_observer(batch, entry)));
+  batch.get_report().add_object(
+      {{"path", entry.path},
+       {"file_count", totals.file_count},
+       {"logical_bytes", totals.logical_bytes},
+       {"unprotected_file_count", totals.unprotected_file_count},
+       {"lost_file_count", totals.lost_file_count}},
+      fmt::format("{}: {} files, {}, {} unprotected, {} lost", entry.text, totals.file_count,
+                  format_size(totals.logical_bytes), totals.unprotected_file_count, totals.lost_file_count));
+  co_return {};
+}
+
+Task<Status> run_du(FileBatch& batch, const FileArguments& /*arguments*/) {
+  if (const auto names = list_down_servers(*batch.get_session().get_connection().get_map()); !names.empty()) {
+    print_error(
+        fmt::format("the counts treat the unreachable servers {} as intact; 'ridge resync wait' does not",
+                    fmt::join(names, " ")));
+  }
+  return batch.visit_entries({Selection::Types::kAll}, std::bind_front(print_totals, std::ref(batch)));
+}
+
+}  // namespace
+
+Task<> remove_directory_tree(FileBatch& batch, const StoreEntry& root, bool should_ignore_missing) {
+  if (!co_await batch.check_nested_mounts(root)) co_return;
+  const Semaphore::Permit permit = co_await batch.acquire_walk_permit();
+  co_await batch.run_job(get_file_name(root), run_removal(batch, root, should_ignore_missing));
+}
+
+void add_tree_commands(CommandLine& command_line) {
+  CLI::App& du = add_file_command(command_line, "du", "Show the size and protection of directory trees", {},
+                                  std::make_shared<FileArguments>(), run_du);
+  du.remove_option(du.get_option("--recursive"));
+}
+
+}  // namespace ridge

@@ -1,0 +1,157 @@
+#include "meta/jobs/job_coordinator.h"
+
+#include "base/simulation_hooks.h"
+#include "meta/jobs/job_walker.h"
+#include "meta/jobs/tree_operation.h"
+#include "meta/namespace/operations.h"
+#include "meta/records.h"
+
+namespace ridge {
+namespace {
+
+// Further jobs are kBusy.
+constexpr size_t kMaxJobCount = 1024;
+constexpr size_t kMaxUserKeyJobCount = 64;
+// Of all jobs of a shard. It lets one job keep 256 shards busy.
+constexpr uint64_t kMaxTaskCount = RIDGE_STEP_SIZE(2048);
+// How long a result waits for a requester that has lost its connection.
+constexpr Duration kResultRetention = 10min;
+
+std::string make_job_key(uint64_t job_id) {
+  return make_key(KeyPrefix::kExtended, ExtendedKey::kTreeJob, job_id);
+}
+
+void store_record(Transaction& transaction, const TreeJobRecord& record) {
+  transaction.put(make_job_key(record.job_id), encode(record));
+}
+
+}  // namespace
+
+TreeJobCoordinator::TreeJobCoordinator(Namespace& services)
+    : services_(services), task_permits_(kMaxTaskCount) {
+  scan_prefix(*BackgroundTransaction(shard_.get_leadership()),
+              make_key(KeyPrefix::kExtended, ExtendedKey::kTreeJob),
+              [this](std::string_view /*key*/, std::string_view value) {
+                RIDGE_RECORD_BRANCH("tree job resumed");
+                start_run(decode_record<TreeJobRecord>(value));
+              });
+}
+
+void TreeJobCoordinator::add_handlers(RpcService& service) {
+  service.add_handler(this, &TreeJobCoordinator::start_job);
+  service.add_handler(this, &TreeJobCoordinator::poll_job);
+  service.add_handler(this, &TreeJobCoordinator::join_job);
+}
+
+Result<StartTreeJobRequest::Reply> TreeJobCoordinator::create_job(RequestContext& context,
+                                                                  const StartTreeJobRequest& request) {
+  const TreeOperation* operation = find_tree_operation(request.kind);
+  if (operation == nullptr)
+    return make_error(ErrorCode::kInvalidArgument, "unknown tree job kind {}", request.kind);
+  RIDGE_ASSIGN(const Inode root, load_unlocked_inode(shard_, context.transaction, request.inode_id));
+  if (!root.directory) return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory", root.id);
+  if (operation->changes_tree && std::ranges::count(root.links, request.link) == 0)
+    return make_error(ErrorCode::kConflict, "it was renamed meanwhile");
+  const Caller& caller = context.caller;
+  const auto has_key = [&](const auto& entry) { return entry.second->record.key_id == caller.key_id; };
+  if (runs_.size() >= kMaxJobCount ||
+      (caller.is_user_key &&
+       std::cmp_greater_equal(std::ranges::count_if(runs_, has_key), kMaxUserKeyJobCount))) {
+    return make_error(ErrorCode::kBusy, "shard {} has {} tree jobs; the limit is {}, and {} for a user key",
+                      shard_.get_id(), runs_.size(), kMaxJobCount, kMaxUserKeyJobCount);
+  }
+  TreeJobRecord record{.job_id = get_runtime().get_random()(),
+                       .key_id = caller.key_id,
+                       .kind = request.kind,
+                       .root_id = root.id,
+                       .link = operation->changes_tree ? request.link : Link(),
+                       .credentials = caller.credentials,
+                       .should_report_successes = request.should_report_successes};
+  record.credentials.assumed_path.clear();
+  store_record(context.transaction, record);
+  start_run(record);
+  return StartTreeJobRequest::Reply{record.job_id};
+}
+
+void TreeJobCoordinator::start_run(TreeJobRecord record) {
+  const auto run = std::make_shared<TreeJobRun>(std::move(record), shard_.get_leadership().get_term(),
+                                                shard_.get_options().session_timeout);
+  runs_[run->record.job_id] = run;
+  tasks_.spawn(complete_run(run));
+}
+
+Task<> TreeJobCoordinator::complete_run(std::shared_ptr<TreeJobRun> run) {
+  co_await yield_now();  // The caller is inside a transaction.
+  Leadership& leadership = shard_.get_leadership();
+  TreeJobRecord& record = run->record;
+  if (!record.result) {
+    co_await walk_job_tree(services_, *run, task_permits_);
+    record.result = run->progress;
+    store_record(leadership.begin_transaction(), record);
+    co_await leadership.commit_transaction();
+  }
+  TaskGroup notifications;
+  for (const ShardId shard_id : record.member_ids) notifications.spawn(end_membership(*run, shard_id));
+  co_await notifications.join();
+  run->mark_as_finished();
+  co_await run->wait_until_forgotten(kResultRetention);
+  BackgroundTransaction(leadership)->erase(make_job_key(record.job_id));
+  runs_.erase(record.job_id);
+}
+
+Task<> TreeJobCoordinator::end_membership(TreeJobRun& run, ShardId shard_id) {
+  for (;; co_await sleep_for(100ms)) {
+    const Result<EmptyReply> reply =
+        co_await shard_.get_connection().call_shard(shard_id, EndTreeJobRequest{run.record.job_id});
+    if (reply) co_return;
+    run.stall_cause = reply.error();
+  }
+}
+
+Task<Result<StartTreeJobRequest::Reply>> TreeJobCoordinator::start_job(const Identity& identity,
+                                                                       StartTreeJobRequest request) {
+  co_return co_await shard_.run_mutation<StartTreeJobRequest::Reply>(
+      identity, request.header, request.inode_id,
+      [&](RequestContext& context) { return create_job(context, request); });
+}
+
+Task<Result<PollTreeJobReply>> TreeJobCoordinator::poll_job(const Identity& identity,
+                                                            PollTreeJobRequest request) {
+  std::shared_ptr<TreeJobRun> run;
+  const auto record_poll = [&](RequestContext& context) -> Result<EmptyReply> {
+    const auto entry = runs_.find(request.job_id);
+    if (entry == runs_.end() || entry->second->record.key_id != identity.key_id) {
+      return make_error(ErrorCode::kNotFound,
+                        "tree job {} ended over {} s ago, or a restore or override has cancelled it",
+                        request.job_id, to_seconds(kResultRetention));
+    }
+    run = entry->second;
+    run->record_poll(request);
+    if (request.should_cancel && !std::exchange(run->record.is_cancelled, true))
+      store_record(context.transaction, run->record);
+    return EmptyReply();
+  };
+  RIDGE_CO_TRY(co_await shard_.run_read<EmptyReply>(identity, {}, InodeId{}, record_poll));
+  co_return request.should_forget ? PollTreeJobReply() : co_await run->wait_for_reply();
+}
+
+Task<Result<EmptyReply>> TreeJobCoordinator::join_job(const Identity& identity, JoinTreeJobRequest request) {
+  const auto add_member = [&](RequestContext& context) -> Result<EmptyReply> {
+    // Also an unchanged record may be uncommitted.
+    shard_.get_leadership().mark_transaction_as_write();
+    const auto entry = runs_.find(request.job_id);
+    if (entry == runs_.end() || entry->second->record.result) {
+      RIDGE_RECORD_BRANCH("step of an ended tree job refused");
+      return make_error(ErrorCode::kInterrupted, "tree job {} has ended", request.job_id);
+    }
+    TreeJobRecord& record = entry->second->record;
+    if (std::ranges::count(record.member_ids, request.shard_id) == 0) {
+      record.member_ids.push_back(request.shard_id);
+      store_record(context.transaction, record);
+    }
+    return EmptyReply();
+  };
+  co_return co_await shard_.run_read<EmptyReply>(identity, {}, InodeId{}, add_member);
+}
+
+}  // namespace ridge

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "meta/jobs/job_run.h"
+#include "meta/namespace/namespace.h"
+
+namespace ridge {
+
+// Runs the tree jobs whose root is on this shard. Only a job's definition and its result are stored: steps
+// are idempotent, so a new leader starts again at the root.
+class TreeJobCoordinator {
+ public:
+  // Resumes the jobs of earlier terms. Construct it outside any transaction.
+  explicit TreeJobCoordinator(Namespace& services);
+
+  void add_handlers(RpcService& service);
+
+ private:
+  Result<StartTreeJobRequest::Reply> create_job(RequestContext& context, const StartTreeJobRequest& request);
+  void start_run(TreeJobRecord record);
+  Task<> complete_run(std::shared_ptr<TreeJobRun> run);
+  Task<> end_membership(TreeJobRun& run, ShardId shard_id);
+
+  Task<Result<StartTreeJobRequest::Reply>> start_job(const Identity& identity, StartTreeJobRequest request);
+  Task<Result<PollTreeJobReply>> poll_job(const Identity& identity, PollTreeJobRequest request);
+  Task<Result<EmptyReply>> join_job(const Identity& identity, JoinTreeJobRequest request);
+
+  Namespace& services_;
+  Shard& shard_ = services_.shard;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<TreeJobRun>> runs_;  // By job id.
+  Semaphore task_permits_;
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge

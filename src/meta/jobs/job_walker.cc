@@ -1,0 +1,173 @@
+#include "meta/jobs/job_walker.h"
+
+#include <absl/container/node_hash_map.h>
+#include <fmt/format.h>
+
+#include "base/inode_set.h"
+#include "base/simulation_hooks.h"
+#include "meta/jobs/tree_operation.h"
+
+namespace ridge {
+namespace {
+
+// Of one job on one shard. They share log entries, which matters for small directories.
+constexpr uint64_t kMaxConcurrentStepCount = 32;
+constexpr Duration kStepRetryDelay = 250ms;
+
+// A directory that is being visited. The top one is the root's parent, and has no name.
+struct JobDirectory {
+  const JobDirectory* parent = nullptr;
+  InodeId id{};
+  std::string name;
+  size_t depth = 0;
+  Status listing_status;
+};
+
+bool is_missing(const Status& status) {
+  return status.has_error_code(ErrorCode::kNotFound) || status.has_error_code(ErrorCode::kStaleHandle) ||
+         status.has_error_code(ErrorCode::kStalePath);
+}
+
+// Returns the path of `name` in `directory`, relative to the root.
+std::string make_relative_path(const JobDirectory& directory, std::string_view name) {
+  std::vector<std::string_view> names;
+  for (const JobDirectory* ancestor = &directory; ancestor->depth > 0; ancestor = ancestor->parent)
+    names.push_back(std::exchange(name, ancestor->name));
+  return fmt::to_string(fmt::join(names.rbegin(), names.rend(), "/"));
+}
+
+class JobWalker {
+ public:
+  JobWalker(Namespace& services, TreeJobRun& run, Semaphore& task_permits)
+      : services_(services), run_(run), task_permits_(task_permits) {}
+
+  Task<> visit_root() {
+    const JobDirectory parent{.id = job_.link.directory_id};
+    co_await visit_directory(parent, {job_.link.name, {job_.root_id, FileType::kDirectory}});
+  }
+
+ private:
+  TreeStepScope make_scope(const JobDirectory& directory) const {
+    TreeStepScope scope{services_.shard.get_id(),     job_.job_id,      job_.kind,
+                        job_.should_report_successes, job_.credentials, directory.id};
+    if (!operation_.changes_tree || RIDGE_IS_BUG_PLANTED("tree-step-ignores-path")) return scope;
+    std::vector<PathStep>& path = scope.credentials.assumed_path;
+    for (const JobDirectory* ancestor = &directory; ancestor != nullptr; ancestor = ancestor->parent)
+      path.push_back({ancestor->id, ancestor->name});
+    std::ranges::reverse(path);
+    return scope;
+  }
+
+  // Repeats `request` until the shard that has `position` answers. Returns kInterrupted after a cancellation.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> send_step(const JobDirectory& directory, DirectoryCursor position,
+                                                  Request request) {
+    for (bool was_route_reset = false;;) {
+      const ShardId shard_id = services_.router.get_shard(directory.id, position);
+      const Semaphore::Permit permit =
+          co_await step_permits_.try_emplace(shard_id, kMaxConcurrentStepCount).first->second.acquire();
+      run_.progress.was_cancelled = job_.is_cancelled;
+      if (job_.is_cancelled) co_return Error{ErrorCode::kInterrupted, "the job was cancelled"};
+      request.scope = make_scope(directory);
+      auto reply = co_await services_.shard.get_connection().call_shard(shard_id, request);
+      run_.stall_cause.reset();
+      if (reply) co_return reply;
+      if (services_.router.update_route(directory.id, reply.error(), was_route_reset)) continue;
+      if (!is_step_outage(reply.error().code)) co_return reply;
+      run_.stall_cause = reply.error();
+      co_await sleep_for(kStepRetryDelay);
+    }
+  }
+
+  static Task<> hold_permit(Task<> task, Semaphore::Permit /*permit*/) { co_await task; }
+
+  // Runs `task` in `tasks`, or to its end if there is no permit.
+  Task<> start_task(TaskGroup& tasks, Task<> task) {
+    if (task_permits_.get_available_count() == 0) co_return co_await task;
+    tasks.spawn(hold_permit(std::move(task), co_await task_permits_.acquire()));
+  }
+
+  Task<> record_page(const JobDirectory& directory, TreePageResult result) {
+    TreeJobProgress& progress = run_.progress;
+    progress.success_count += result.success_count;
+    progress.totals.add_saturated(result.totals);
+    for (const LinkedFile& file : result.linked_files) {
+      if (linked_file_ids_.insert_id(file.inode_id)) progress.totals.add_saturated(file.totals);
+    }
+    for (TreeEvent& event : result.events)
+      co_await run_.add_event({make_relative_path(directory, event.path), std::move(event.error)});
+  }
+
+  // Visits the positions [cursor, end) of `directory`, and all that is below them.
+  Task<> visit_range(JobDirectory& directory, DirectoryCursor cursor, DirectoryCursor end) {
+    TaskGroup tasks;
+    while (cursor < end && directory.listing_status) {
+      auto page = co_await send_step(directory, cursor, VisitTreePageRequest{.cursor = cursor});
+      if (!page) {
+        directory.listing_status = page.error();
+        break;
+      }
+      cursor = page->next_cursor;
+      for (uint32_t count = page->partition_count, index = count; index-- > 0;) {
+        const DirectoryCursor begin = get_partition_begin(index, count);
+        if (cursor < begin && begin < end)
+          co_await start_task(tasks, visit_range(directory, begin, std::exchange(end, begin)));
+      }
+      co_await record_page(directory, std::move(page->result));
+      for (NamedEntry& subdirectory : page->subdirectories)
+        co_await start_task(tasks, visit_directory(directory, std::move(subdirectory)));
+    }
+    co_await tasks.join();
+  }
+
+  // For a root that has lost its name. An earlier attempt may have removed it.
+  Task<Status> check_root_is_removed() {
+    const Result<InodeReply> root = co_await services_.shard.get_connection().call_shard(
+        services_.shard.get_id(), GetInodeRequest{.inode_id = job_.root_id});
+    if (root.has_error_code(ErrorCode::kStaleHandle)) co_return {};
+    RIDGE_CO_TRY(root);
+    co_return Error{ErrorCode::kConflict, "it was renamed meanwhile, so the rest of it is unchanged"};
+  }
+
+  Task<> visit_directory(const JobDirectory& parent, NamedEntry named) {
+    JobDirectory directory{&parent, named.entry.inode_id, named.name, parent.depth + 1};
+    Status& status = directory.listing_status;
+    if (parent.depth > kMaxTreeJobDepth) {
+      status = make_error(ErrorCode::kTooLarge, "it is over {} levels deep; move it nearer to the top",
+                          kMaxTreeJobDepth);
+    }
+    co_await visit_range(directory, 0, kEndCursor);
+    if (!status && !is_missing(status)) status = add_context(status.error(), "cannot list the directory");
+    if (operation_.finish_directory != nullptr && !status.has_error_code(ErrorCode::kStalePath)) {
+      const Result<EmptyReply> reply = co_await send_step(parent, hash_name(parent.id, named.name),
+                                                          FinishTreeDirectoryRequest{.subdirectory = named});
+      if (reply)
+        status = {};
+      else if (status || is_missing(status))
+        status = reply.error();
+    }
+    if (is_missing(status) && parent.depth > 0) co_return;
+    if (is_missing(status) && operation_.changes_tree) status = co_await check_root_is_removed();
+    if (status.has_error_code(ErrorCode::kInterrupted)) co_return;
+    run_.progress.success_count += uint64_t{status.has_value()};
+    if (status && !job_.should_report_successes) co_return;
+    co_await run_.add_event(
+        {make_relative_path(parent, named.name), status ? std::nullopt : std::optional(status.error())});
+  }
+
+  Namespace& services_;
+  TreeJobRun& run_;
+  Semaphore& task_permits_;
+  const TreeJobRecord& job_ = run_.record;
+  const TreeOperation& operation_ = *find_tree_operation(job_.kind);
+  absl::node_hash_map<ShardId, Semaphore> step_permits_;
+  InodeSet linked_file_ids_;
+};
+
+}  // namespace
+
+Task<> walk_job_tree(Namespace& services, TreeJobRun& run, Semaphore& task_permits) {
+  co_await JobWalker(services, run, task_permits).visit_root();
+}
+
+}  // namespace ridge

@@ -1,0 +1,176 @@
+#include "meta/jobs/step_runner.h"
+
+#include "base/simulation_hooks.h"
+#include "meta/jobs/tree_measurement.h"
+#include "meta/namespace/operations.h"
+#include "meta/namespace/planning.h"
+#include "meta/records.h"
+
+namespace ridge {
+namespace {
+
+constexpr uint32_t kPageEntryCount = RIDGE_STEP_SIZE(512);
+constexpr size_t kMaxMembershipCount = 65536;
+
+// Looks up each directory of `credentials.assumed_path`. Returns kStalePath if one has lost its name.
+Task<Status> look_up_path(Namespace& services, const Credentials& credentials) {
+  const std::vector<PathStep>& path = credentials.assumed_path;
+  Plan plan{.caller = {credentials}};
+  plan.caller.credentials.assumed_path.clear();
+  for (size_t index = 1; index < path.size(); ++index) {
+    const Result<InspectEntryReply> reply =
+        co_await inspect_entry(services, plan, {path[index - 1].directory_id, path[index].name});
+    if (!reply.has_error_code(ErrorCode::kNotFound)) RIDGE_CO_TRY(reply);
+    if (!reply || reply->entry.inode_id != path[index].directory_id)
+      co_return make_error(ErrorCode::kStalePath, "{} was renamed or removed", quote_name(path[index].name));
+  }
+  RIDGE_CO_ASSIGN(const Attributes directory,
+                  co_await inspect_inode(services, plan, path.back().directory_id));
+  co_return check_access(plan.caller, directory, kExecuteAccess);
+}
+
+}  // namespace
+
+Task<> wait_for_job_turn(Shard& shard, Semaphore& turns) {
+  const Semaphore::Permit permit = co_await turns.acquire();
+  co_await shard.get_leadership().yield_to_requests();
+}
+
+class TreeStepRunner::Step final : public TreeStep {
+ public:
+  Step(TreeStepRunner& runner, const TreeStepScope& scope) : runner_(runner), scope_(scope) {}
+
+  Namespace& get_services() override { return runner_.services_; }
+  const TreeStepScope& get_scope() const override { return scope_; }
+  Task<> wait_for_turn() override { return wait_for_job_turn(shard_, runner_.turns_); }
+
+  Task<Status> run_mutation(absl::FunctionRef<void(RequestContext&)> body, ReplyBarrier& barrier) override {
+    const auto run_body = [&](RequestContext& context) -> Result<std::string> {
+      RIDGE_TRY(runner_.check_membership(scope_.job_id));
+      body(context);
+      return std::string();
+    };
+    RIDGE_CO_TRY(co_await shard_.run_encoded_mutation(shard_.get_internal_identity(), header_, InodeId{},
+                                                      run_body, &barrier));
+    co_return {};
+  }
+
+  Task<Status> run_plan(Coordinator::Planner planner) override {
+    const auto decide = [this](RequestContext&) -> Result<std::string> {
+      RIDGE_TRY(runner_.check_membership(scope_.job_id));
+      return std::string();
+    };
+    RIDGE_CO_TRY(co_await get_services().coordinator.run(shard_.get_internal_identity(), header_, InodeId{},
+                                                         planner, decide));
+    co_return {};
+  }
+
+ private:
+  TreeStepRunner& runner_;
+  const TreeStepScope& scope_;
+  Shard& shard_ = runner_.services_.shard;
+  const RequestHeader header_{scope_.credentials};
+};
+
+void TreeStepRunner::add_handlers(RpcService& service) {
+  service.add_handler(this, &TreeStepRunner::visit_page);
+  service.add_handler(this, &TreeStepRunner::finish_directory);
+  service.add_handler(this, &TreeStepRunner::end_job);
+  Shard& shard = services_.shard;
+  service.add_handler<MeasureFilesRequest>(
+      std::bind_front(handle_measure_files, std::ref(shard), std::ref(turns_)));
+  service.add_handler<GetTreeTotalsRequest>(std::bind_front(handle_get_tree_totals, std::ref(shard)));
+}
+
+Status TreeStepRunner::check_membership(uint64_t job_id) const {
+  const auto membership = memberships_.find(job_id);
+  if (membership != memberships_.end() && *membership->second) return {};
+  return make_error(ErrorCode::kBusy, "shard {} has left tree job {}", services_.shard.get_id(), job_id);
+}
+
+Task<Result<const TreeOperation*>> TreeStepRunner::prepare_step(const TreeStepScope& scope) {
+  const TreeOperation* operation = find_tree_operation(scope.kind);
+  if (operation == nullptr)
+    co_return make_error(ErrorCode::kInvalidArgument, "unknown tree job kind {}", scope.kind);
+  if (operation->changes_tree && !check_membership(scope.job_id)) {
+    if (memberships_.size() >= kMaxMembershipCount) memberships_.clear();
+    const auto is_registered = memberships_.try_emplace(scope.job_id, std::make_shared<bool>()).first->second;
+    RIDGE_CO_TRY(co_await services_.shard.get_connection().call_shard(
+        scope.coordinator_id, JoinTreeJobRequest{scope.job_id, services_.shard.get_id()}));
+    *is_registered = true;
+  }
+  // A transaction loads only a path of up to kMaxPathStepCount directories itself.
+  for (std::span<const PathStep> path = scope.credentials.assumed_path; !path.empty();) {
+    const auto part = path.first(std::min(path.size(), kMaxPathStepCount));
+    path = path.subspan(part.size());
+    if (!services_.ancestor_copies.is_path_loaded(part)) co_await services_.ancestor_copies.load_path(part);
+  }
+  co_await wait_for_job_turn(services_.shard, turns_);
+  co_return operation;
+}
+
+Task<Error> TreeStepRunner::explain_error(const TreeStepScope& scope, Error error) {
+  if (error.code != ErrorCode::kStalePath) co_return error;
+  const Status status = co_await look_up_path(services_, scope.credentials);
+  if (!status && status.error().code != ErrorCode::kConflict) co_return status.error();
+  co_return Error{ErrorCode::kBusy, std::move(error.message)};
+}
+
+Task<Result<VisitTreePageRequest::Reply>> TreeStepRunner::visit_page(const Identity& identity,
+                                                                     VisitTreePageRequest request) {
+  const TreeStepScope& scope = request.scope;
+  RIDGE_CO_ASSIGN(const TreeOperation* operation, co_await prepare_step(scope));
+  Result<DirectoryPage> page = co_await handle_read_directory(services_, identity,
+                                                              {.header = {scope.credentials},
+                                                               .directory_id = scope.directory_id,
+                                                               .cursor = request.cursor,
+                                                               .entry_limit = kPageEntryCount});
+  if (!page) co_return co_await explain_error(scope, page.error());
+  VisitTreePageRequest::Reply reply{.next_cursor = page->next_cursor};
+  if (const Result<Inode*> directory = services_.shard.get_inodes().load_directory(
+          *BackgroundTransaction(services_.shard.get_leadership()), scope.directory_id)) {
+    reply.partition_count = (*directory)->directory->partition_count;
+    if (!page->entries.empty()) RIDGE_CO_TRY(check_access({scope.credentials}, **directory, kExecuteAccess));
+  }
+  std::vector<NamedEntry> files;
+  for (DirectoryEntry& entry : page->entries) {
+    (entry.type == FileType::kDirectory ? reply.subdirectories : files)
+        .push_back({std::move(entry.name), {entry.inode_id, entry.type}});
+  }
+  Step step(*this, scope);
+  const Status status = co_await operation->visit_files(step, files, reply.result);
+  if (status) co_return reply;
+  if (reply.result.success_count == 0) co_return co_await explain_error(scope, status.error());
+  RIDGE_RECORD_BRANCH("page of a tree job interrupted");
+  std::erase_if(reply.result.events, [](const TreeEvent& event) { return event.error.has_value(); });
+  co_return VisitTreePageRequest::Reply{.result = std::move(reply.result), .next_cursor = request.cursor};
+}
+
+Task<Result<EmptyReply>> TreeStepRunner::finish_directory(const Identity& /*identity*/,
+                                                          FinishTreeDirectoryRequest request) {
+  RIDGE_CO_ASSIGN(const TreeOperation* operation, co_await prepare_step(request.scope));
+  if (operation->finish_directory == nullptr) co_return EmptyReply();
+  if (services_.entry_repairer.is_scan_pending()) {
+    RIDGE_CO_TRY(co_await services_.entry_repairer.repair_name(
+        {request.scope.directory_id, request.subdirectory.name}));
+  }
+  Step step(*this, request.scope);
+  const Status status = co_await operation->finish_directory(step, request.subdirectory);
+  if (!status) co_return co_await explain_error(request.scope, status.error());
+  co_return EmptyReply();
+}
+
+Task<Result<EmptyReply>> TreeStepRunner::end_job(const Identity& /*identity*/, EndTreeJobRequest request) {
+  Shard& shard = services_.shard;
+  const auto end_membership = [&](RequestContext&) {
+    if (!RIDGE_IS_BUG_PLANTED("tree-step-outlives-job")) memberships_.erase(request.job_id);
+    return EmptyReply();
+  };
+  RIDGE_CO_TRY(
+      co_await shard.run_mutation<EmptyReply>(shard.get_internal_identity(), {}, InodeId{}, end_membership));
+  // The reply of a step that recalled leases may have been lost.
+  co_await shard.get_leases().wait_for_recalls();
+  co_return EmptyReply();
+}
+
+}  // namespace ridge
