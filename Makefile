@@ -8,7 +8,7 @@ TEST_ARGUMENTS ?=
 SEED_COUNT ?= 10000
 BUILD = cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
 
-.PHONY: all configure demo package test test-slow test-deployment simulate lint format clean
+.PHONY: all configure demo package portable test test-slow test-portable test-deployment simulate lint format clean
 
 all: configure
 	$(BUILD) --target ridge ridge_shared ridge_python
@@ -27,6 +27,13 @@ package: all
 	$(BUILD) --target ridge_manual ridge_wheel
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B $(BUILD_DIRECTORY)
 
+# It also needs micromamba, which fetches glibc 2.28 from conda-forge.
+portable: all
+	@scripts/install-packages package
+	@scripts/install-packages portable
+	$(BUILD) --target ridge_manual ridge_wheel portable_support
+	packaging/portable/build $(BUILD_DIRECTORY)
+
 test: export TSAN_OPTIONS ?= die_after_fork=0:suppressions=$(CURDIR)/tests/tsan-suppressions.txt
 test: configure
 	@scripts/install-packages test
@@ -38,6 +45,11 @@ test-slow: all
 	@scripts/install-packages test
 	RIDGE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 -m pytest -m slow \
 	  --numprocesses auto --durations 10 -q -p no:cacheprovider tests/integration
+
+test-portable: portable
+	@scripts/install-packages test
+	RIDGE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) PYTHONPATH=tests/integration \
+	  /usr/bin/python3 -B -m pytest -q -p no:cacheprovider tests/portable
 
 test-deployment: package
 	@scripts/install-packages deployment

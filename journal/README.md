@@ -180,6 +180,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [164](164-interface-gaps.md) The gaps between the interfaces
 - [195](195-python-wheel.md) One wheel for every Python
 - [312](312-load-and-keyless-queries.md) `ridge top`, and commands without a key
+- [570](570-portable-build.md) Link the Debian objects again for glibc 2.28
 
 ## Benchmarks and CPU
 

@@ -14,6 +14,8 @@ install(FILES ../monitoring/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/ridg
 install(FILES ../README.md ../CHANGELOG.md ../CONTRIBUTING.md DESTINATION ${documentation_directory})
 install(DIRECTORY ../docs ../examples ../journal ../specs DESTINATION ${documentation_directory})
 
+add_subdirectory(portable)
+
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_PACKAGE_CONTACT "RidgeFS maintainers")
