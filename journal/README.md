@@ -106,6 +106,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [433](433-memory-of-backup-diff.md) Memory of `backup diff`
 - [445](445-witnesses.md) Service after a power cut that leaves one metadata node dead
 - [560](560-histories.md) Disks of another restore or override, with wrong clocks
+- [561](561-rolling-upgrades.md) Rolling upgrades
 
 ## Namespace, sessions, leases and locks
 

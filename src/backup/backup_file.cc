@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/format_version.h"
 #include "base/key_encoding.h"
 #include "replica/write_list.h"
 #include "rpc/message.h"
@@ -77,6 +78,7 @@ Task<Result<BackupSummary>> read_frames(DiskFile& file, const BackupVisitor& vis
   RIDGE_CO_TRY(co_await reader.read_frame());
   BackupSummary summary;
   RIDGE_CO_ASSIGN(summary.header, decode<BackupHeader>(reader.payload.view()));
+  RIDGE_CO_TRY(check_format_version("its cluster", summary.header.format_version));
   const size_t group_count = summary.header.positions.size();
   if (reader.tag != kHeaderTag || group_count < 2 || group_count > kMaxShardCount + 1) {
     co_return reader.make_damage_error("does not follow a valid header");

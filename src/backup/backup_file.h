@@ -17,6 +17,7 @@ struct BackupHeader {
   WallTime creation_time;
   std::vector<raft::Position> positions;  // Of each group, by shard id.
   bool are_permissions_logged = false;    // Set by the writer. False before format version 5.
+  uint32_t format_version = 0;            // Of the cluster. Zero before version 5.
 };
 
 struct BackupSummary {

@@ -105,6 +105,9 @@ class BackupJob {
     for (const auto& [shard_id, request] : end_requests)
       ends.push_back(connection_.call_shard(shard_id, request));
     for (const auto& end : co_await when_all(std::move(ends))) RIDGE_CO_TRY(end);
+    // An upgrade may have been finalized before the cut.
+    RIDGE_CO_TRY(co_await connection_.refresh_map());
+    header.format_version = connection_.get_map()->format_version;
     co_return header;
   }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The version of everything that a cluster stores: see docs/formats/versions.md.
+// The version of everything that a cluster stores and sends: see docs/formats/versions.md.
 
 #include <string_view>
 
@@ -8,16 +8,23 @@
 
 namespace ridge {
 
+// Each new field, key and method belongs to one. Its value is the format version that introduces it.
+enum class Feature : uint32_t {  // NOLINT(performance-enum-size)
+  kRollingUpgrades = 5,
+};
+
+// Every cluster and every data directory that this program opens gets at least this version.
+inline constexpr auto kMinFormatVersion = static_cast<uint32_t>(Feature::kRollingUpgrades);
 // The newest version that this program supports. It opens all earlier ones.
-inline constexpr uint32_t kMaxFormatVersion = 5;
+extern const uint32_t kMaxFormatVersion;
+
+// `cluster_version` is ClusterMap::format_version.
+constexpr bool is_feature_enabled(Feature feature, uint32_t cluster_version) {
+  return cluster_version >= static_cast<uint32_t>(feature);
+}
 
 // Returns kProtocol if `subject`, such as a directory or the cluster, is too new for the program.
-inline Status check_format_version(std::string_view subject, uint32_t version,
-                                   uint32_t max_version = kMaxFormatVersion) {
-  if (version <= max_version) return {};
-  return make_error(ErrorCode::kProtocol,
-                    "{} has format version {}, but this program supports {}; upgrade the program", subject,
-                    version, max_version);
-}
+Status check_format_version(std::string_view subject, uint32_t version,
+                            uint32_t max_version = kMaxFormatVersion);
 
 }  // namespace ridge

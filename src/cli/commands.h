@@ -25,5 +25,6 @@ void add_server_commands(CommandLine& command_line);
 void add_status_commands(CommandLine& command_line);
 void add_top_command(CommandLine& command_line);
 void add_tree_commands(CommandLine& command_line);
+void add_upgrade_commands(CommandLine& command_line);
 
 }  // namespace ridge

@@ -102,6 +102,7 @@ int main(int argument_count, char** arguments) {
   add_maintenance_commands(command_line);
   add_repair_commands(command_line);
   add_metadata_commands(command_line);
+  add_upgrade_commands(command_line);
   add_backup_command(command_line);
   add_local_commands(command_line);
   add_node_commands(command_line);

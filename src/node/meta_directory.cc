@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "cluster/map_changes.h"
 #include "node/server_connection.h"
+#include "node/version_follower.h"
 
 namespace ridge {
 namespace {
@@ -47,11 +48,11 @@ Task<Result<std::string>> find_existing_entry(std::string directory) {
 Task<Status> write_identity(const MetaNodeOptions& options, const MetaIdentity& identity) {
   const std::string encoded_identity = encode(identity);
   return replace_file(get_identity_path(options),
-                      encode(IdentityFile{std::string(kMagic), kMaxFormatVersion, encoded_identity,
+                      encode(IdentityFile{std::string(kMagic), kMinFormatVersion, encoded_identity,
                                           compute_checksum(encoded_identity)}));
 }
 
-// Raises the version in the file, so that older programs refuse the directory.
+// Raises the version in the file, so that programs before kMinFormatVersion refuse the directory.
 Task<Result<MetaIdentity>> load_identity(const MetaNodeOptions& options, std::string_view contents) {
   const Result<IdentityFile> file = decode<IdentityFile>(contents);
   if (file && file->magic == kMagic)
@@ -66,7 +67,7 @@ Task<Result<MetaIdentity>> load_identity(const MetaNodeOptions& options, std::st
                          "{} belongs to cluster {:016x}, but the secret is that of cluster {:016x}",
                          options.data_directory, identity.cluster_id, options.node.cluster_secret.cluster_id);
   }
-  if (file->format_version < kMaxFormatVersion) RIDGE_CO_TRY(co_await write_identity(options, identity));
+  if (file->format_version < kMinFormatVersion) RIDGE_CO_TRY(co_await write_identity(options, identity));
   co_return identity;
 }
 
@@ -88,7 +89,7 @@ Task<Result<MetaIdentity>> join_cluster(const MetaNodeOptions& options, const Me
   const RegisterMetaNodeRequest request{.name = options.node.name,
                                         .address = options.node.address,
                                         .join_nonce = get_runtime().get_random()() | 1,
-                                        .max_format_version = options.node.max_format_version,
+                                        .max_format_version = options.node.transport.max_format_version,
                                         .data_directory = options.data_directory,
                                         .mount_point = directory.mount_point};
   RIDGE_CO_ASSIGN(const RegisterMetaNodeReply reply, co_await register_with_root(*connection, request));
@@ -117,6 +118,8 @@ Task<Result<MetaDirectory>> try_open_directory(const MetaNodeOptions& options) {
   RIDGE_CO_ASSIGN(directory.lock_file, co_await lock_directory(options.data_directory));
   RIDGE_CO_ASSIGN(directory.inode_identity, co_await file_system.get_identity(options.data_directory, "."));
   RIDGE_CO_ASSIGN(directory.mount_point, co_await file_system.find_mount_point(options.data_directory));
+  RIDGE_CO_TRY(
+      co_await check_directory_version(options.data_directory, options.node.transport.max_format_version));
   const Result<std::string> contents = co_await read_whole_file(get_identity_path(options));
   if (contents.has_error_code(ErrorCode::kNotFound)) {
     RIDGE_CO_ASSIGN(directory.identity, co_await join_unless_mounted(options, directory));

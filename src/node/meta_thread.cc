@@ -11,6 +11,7 @@
 #include "node/meta_rebuild.h"
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
+#include "node/version_follower.h"
 #include "raft/incarnation.h"
 #include "root/service.h"
 #include "runtime/task_group.h"
@@ -79,6 +80,10 @@ class MetaThread {
     connection_->get_rpc_client().set_local_server(address_, server_);
     revocations_.emplace(server_, *connection_, &revocation_file_);
     node_service.add_handler(&*revocations_, &RevocationFollower::apply_revocations);
+    versions_.emplace(server_, *connection_, [this] {
+      return thread_index_ == 0 ? std::vector{options_.data_directory} : std::vector<std::string>();
+    });
+    versions_->add_handlers(node_service);
     shard_host_.emplace(server_, *connection_, options_.shard, options_.files);
     connected_.set();
     TaskGroup tasks;
@@ -140,7 +145,7 @@ class MetaThread {
     const RegisterMetaNodeRequest request{.name = options_.node.name,
                                           .address = address_,
                                           .id = identity_.node_id,
-                                          .max_format_version = options_.node.max_format_version,
+                                          .max_format_version = options_.node.transport.max_format_version,
                                           .data_directory = options_.data_directory,
                                           .mount_point = directory_.mount_point};
     RIDGE_CO_TRY(co_await register_with_root(*connection_, request));
@@ -240,6 +245,7 @@ class MetaThread {
   std::unique_ptr<ClusterConnection> connection_;
   RevocationFile revocation_file_{get_thread_directory(options_, thread_index_) + "/revoked-keys"};
   std::optional<RevocationFollower> revocations_;
+  std::optional<VersionFollower> versions_;
   std::optional<ShardHost> shard_host_;
   Event connected_;
   std::set<ShardId> served_shards_;

@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "base/format_version.h"
 #include "meta/files/file_options.h"
 #include "meta/shard_options.h"
 #include "replica/host.h"
@@ -22,7 +21,6 @@ struct NodeOptions {
   std::vector<Address> meta_addresses;  // Of thread 0 of some metadata nodes.
   ClusterSecret cluster_secret;
   TransportOptions transport;
-  uint32_t max_format_version = kMaxFormatVersion;  // Tests raise it to act as a later release.
   // Optional. A real process calls it every few seconds on its main thread.
   std::function<void()> release_unused_memory;
 };

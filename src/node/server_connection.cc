@@ -31,7 +31,7 @@ Task<Result<std::unique_ptr<ClusterConnection>>> connect_as_server(const NodeOpt
                                              .transport = options.transport});
     if (connection) {
       RIDGE_CO_TRY(check_format_version("the cluster", (*connection)->get_map()->format_version,
-                                        options.max_format_version));
+                                        options.transport.max_format_version));
     }
     if (!connection.has_error_code(ErrorCode::kUnreachable) &&
         !connection.has_error_code(ErrorCode::kTimeout))

@@ -8,6 +8,7 @@
 #include "node/server_connection.h"
 #include "node/target_revocations.h"
 #include "node/target_supervisor.h"
+#include "node/version_follower.h"
 #include "protocol/disk_messages.h"
 #include "protocol/monitoring_messages.h"
 #include "resync/worker.h"
@@ -39,7 +40,7 @@ class StorageThread {
         registration_{.server_name = options.node.name,
                       .domain_name = get_domain_name(options),
                       .address = {options.node.address.host, server_.get_local_address().port},
-                      .max_format_version = options.node.max_format_version} {}
+                      .max_format_version = options.node.transport.max_format_version} {}
 
   Task<Status> run(uint32_t thread_index, uint32_t thread_count) {
     for (size_t index = thread_index; index < options_.targets.size(); index += thread_count) {
@@ -48,7 +49,7 @@ class StorageThread {
       // The segment caches of a thread get half as many descriptors as its outgoing connections.
       target.max_cached_segment_count = get_runtime().get_network().get_connection_limit() / 2 /
                                         divide_rounding_up(options_.targets.size(), thread_count);
-      supervisors_.emplace_back(std::move(target), options_.node.cluster_secret.cluster_id, disks_,
+      supervisors_.emplace_back(std::move(target), options_.node, disks_,
                                 std::bind_front(&StorageThread::start_target, this));
     }
     // Each target starts by itself, so that a disk that hangs does not delay the others.
@@ -76,6 +77,11 @@ class StorageThread {
     RIDGE_CO_ASSIGN(connection_, co_await connect_as_server(options_.node));
     connection_->get_rpc_client().set_local_server(registration_.address, server_);
     revocations_.emplace(server_, *connection_);
+    versions_.emplace(server_, *connection_, [this] {
+      std::vector<std::string> directories;
+      for (const TargetRegistration& target : list_running_targets()) directories.push_back(target.directory);
+      return directories;
+    });
     target_revocations_.emplace(*connection_, [this] {
       auto targets = get_targets();
       return std::vector<Target*>(targets.begin(), targets.end());
@@ -130,6 +136,7 @@ class StorageThread {
     RIDGE_CO_TRY(check_disk_is_unique(directory, target));  // A copy may have started meanwhile.
     target_revocations_->add_target(target);
     target.start(server_, *connection_);
+    versions_->raise_directory_version(directory);
     // A registration makes the root group probe the target at once.
     next_registration_time_ = TimePoint::min();
     target_started_.notify_all();
@@ -242,6 +249,7 @@ class StorageThread {
   std::unique_ptr<ClusterConnection> connection_;
   std::optional<RevocationFollower> revocations_;
   std::deque<TargetSupervisor> supervisors_;
+  std::optional<VersionFollower> versions_;
   std::optional<TargetRevocations> target_revocations_;
   std::optional<ResyncWorker> resync_worker_;
   std::optional<RpcService> node_service_;

@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "node/server_connection.h"
+#include "node/version_follower.h"
 
 namespace ridge {
 namespace {
@@ -40,8 +41,10 @@ Task<> TargetSupervisor::detach_disk() {
 
 Task<Status> TargetSupervisor::open_target(bool may_format) {
   options_.may_format = may_format;
-  RIDGE_CO_ASSIGN(std::unique_ptr<Target> target,
-                  co_await retry_while_in_use(std::bind_front(Target::open, options_, cluster_id_)));
+  RIDGE_CO_TRY(co_await check_directory_version(options_.directory, node_.transport.max_format_version));
+  RIDGE_CO_ASSIGN(
+      std::unique_ptr<Target> target,
+      co_await retry_while_in_use(std::bind_front(Target::open, options_, node_.cluster_secret.cluster_id)));
   // The opening may have read only from the page cache.
   if (!may_format && co_await target->is_disk_dead())
     co_return make_error(ErrorCode::kIo, "the disk of {} fails reads", options_.directory);

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "node/options.h"
 #include "node/server_disks.h"
 #include "runtime/task_group.h"
 #include "storage/target.h"
@@ -16,11 +17,8 @@ class TargetSupervisor {
   // Registers an open target, and starts it.
   using Starter = std::function<Task<Status>(const std::string& directory, Target&)>;
 
-  TargetSupervisor(TargetOptions options, uint64_t cluster_id, ServerDisks& disks, Starter start_target)
-      : options_(std::move(options)),
-        cluster_id_(cluster_id),
-        disks_(disks),
-        start_target_(std::move(start_target)) {}
+  TargetSupervisor(TargetOptions options, const NodeOptions& node, ServerDisks& disks, Starter start_target)
+      : options_(std::move(options)), node_(node), disks_(disks), start_target_(std::move(start_target)) {}
 
   // Opens and starts the target unless it runs, and formats an empty directory. After a failure it keeps
   // trying in the background, but never formats: the directory may be the mount point of a missing disk.
@@ -38,7 +36,7 @@ class TargetSupervisor {
   Task<> recover_from_errors();
 
   TargetOptions options_;
-  uint64_t cluster_id_;
+  const NodeOptions& node_;
   ServerDisks& disks_;
   Starter start_target_;
   Semaphore command_mutex_{1};

@@ -1,36 +1,38 @@
 #include "root/format_upgrade.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
+#include "cluster/node_versions.h"
 
 namespace ridge {
-namespace {
 
-// A node that is only down counts. A removed or failed one must register again, which checks its version.
-uint32_t get_common_format_version(const RootState& state) {
-  uint32_t version = UINT32_MAX;
-  for (const MetaNodeRecord& node : state.get_records<MetaNodeRecord>()) {
-    if (!node.info.is_removed || node.info.is_up) version = std::min(version, node.info.max_format_version);
-  }
-  for (const TargetRecord& target : state.get_records<TargetRecord>()) {
-    const ServerRecord& server = state.get_records<ServerRecord>()[to_integer(target.info.server_id) - 1];
-    if (target.info.state != TargetState::kFailed)
-      version = std::min(version, server.info.max_format_version);
-  }
-  return version;
+FormatUpgrade::FormatUpgrade(RootState& state) : state_(state) {
+  if (state_.get_header().format_version >= kMinFormatVersion) return;
+  state_.put_format_version(kMinFormatVersion);
+  state_.commit_without_waiting();
 }
 
-}  // namespace
-
-Task<> run_format_upgrades(RootState& state) {
-  for (;; co_await state.wait_for_new_epoch(TimePoint::max())) {
-    const uint32_t version = get_common_format_version(state);
-    if (version <= state.get_header().format_version) continue;
-    spdlog::info("all nodes support format version {}, so the cluster now uses it", version);
-    state.put_format_version(version);
-    state.commit_without_waiting();
+Status FormatUpgrade::raise_version(uint32_t format_version) {
+  if (format_version <= state_.get_header().format_version) return {};
+  const std::vector<std::string> names = list_older_nodes(state_.get_map_changes(0), format_version);
+  if (!names.empty()) {
+    return make_error(ErrorCode::kRefused,
+                      "these nodes do not support format version {}: {}; restart them with the new program, "
+                      "or run 'ridge server fail' or 'ridge metadata remove' for one that is lost",
+                      format_version, fmt::join(names, ", "));
   }
+  spdlog::info("the cluster now uses format version {}", format_version);
+  state_.put_format_version(format_version);
+  return {};
+}
+
+Task<Result<MapEpochReply>> FormatUpgrade::finalize_upgrade(const Identity& /*caller*/,
+                                                            FinalizeUpgradeRequest request) {
+  const Status status = raise_version(request.format_version);
+  const uint64_t epoch = co_await state_.commit();
+  RIDGE_CO_TRY(status);
+  co_return MapEpochReply{epoch};
 }
 
 }  // namespace ridge

@@ -55,6 +55,24 @@ Description describe_request(const RevokeKeyRequest& request) {
   return {"key revoke", fmt::format("{:016x}", request.key_id)};
 }
 
+Description describe_request(const FinalizeUpgradeRequest& request) {
+  return {"upgrade finalize", fmt::format("format version {}", request.format_version)};
+}
+
+#ifdef RIDGE_NEXT_RELEASE
+Task<Result<CountNextReleaseCallRequest::Reply>> count_next_release_call(Leadership& leadership,
+                                                                         const Identity& /*caller*/,
+                                                                         CountNextReleaseCallRequest) {
+  constexpr char kKey[] = "~next-release";
+  Transaction& transaction = leadership.begin_transaction();
+  auto reply = *decode<CountNextReleaseCallRequest::Reply>(transaction.get(kKey).value_or(""));
+  ++reply.call_count;
+  transaction.put(kKey, encode(reply));
+  co_await leadership.commit_transaction();
+  co_return reply;
+}
+#endif
+
 class RootService final : public LeaderService {
  public:
   RootService(Leadership& leadership, RpcServer& server, RpcClient& client,
@@ -91,7 +109,11 @@ class RootService final : public LeaderService {
     add_handler(&loads_, &LoadRegistry::add_report);
     add_handler(&loads_, &LoadRegistry::get_load);
     add_handler(&audit_log_, &AuditLog::read_page);
-    tasks_.spawn(run_format_upgrades(state_));
+    add_audited_handler(&upgrade_, &FormatUpgrade::finalize_upgrade);
+#ifdef RIDGE_NEXT_RELEASE
+    service_.add_handler<CountNextReleaseCallRequest>(
+        std::bind_front(count_next_release_call, std::ref(leadership)));
+#endif
   }
 
   void flush_deferred_writes(Transaction& transaction) override { audit_log_.flush(transaction); }
@@ -226,6 +248,7 @@ class RootService final : public LeaderService {
   }
 
   RootState state_;
+  FormatUpgrade upgrade_{state_};
   StorageMonitor monitor_;
   StorageRegistry registry_;
   MaintenanceRegistry maintenance_{state_};
@@ -237,7 +260,6 @@ class RootService final : public LeaderService {
   WriteSetAssigner write_sets_;
   LoadRegistry loads_;
   RpcService service_;
-  TaskGroup tasks_;
 };
 
 }  // namespace

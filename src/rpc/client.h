@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/format_version.h"
 #include "rpc/message.h"
 #include "runtime/network.h"
 #include "runtime/task.h"
@@ -17,6 +18,7 @@ struct TransportOptions {
   // Also uses it on loopback. That protects against nobody but root and costs throughput, so it is off. Turn
   // it on to test or measure TLS on one host (journal/022-tls.md).
   bool is_tls_on_loopback_enabled = false;
+  uint32_t max_format_version = kMaxFormatVersion;  // Tests raise it to act as a later release.
 };
 
 struct CallOptions {

@@ -9,6 +9,7 @@ namespace ridge {
 namespace {
 
 constexpr std::string_view kMagic = "RIDGEFS";
+// It covers the frames and the handshake, which no feature can change: they precede the cluster's version.
 constexpr uint8_t kWireVersion = 5;
 constexpr size_t kMaxHandshakeFrameSize = 16 * kKiB;
 
@@ -20,6 +21,7 @@ struct Hello {
   Secret nonce{};
   Identity identity;
   bool requires_tls = false;
+  uint32_t max_format_version = 0;
 };
 
 struct Challenge {
@@ -113,6 +115,7 @@ Task<Result<Identity>> authenticate_client(Channel& channel, const ClusterSecret
   RIDGE_CO_ASSIGN(Hello hello, decode<Hello>(encoded_hello.view()));
   RIDGE_CO_ASSIGN(const Secret secret, derive_claimed_secret(cluster_secret, hello.identity));
   RIDGE_CO_TRY(check_not_revoked(hello.identity, revoked_key_ids));
+  channel.client_format_version = hello.max_format_version;
 
   Challenge challenge{.nonce = generate_nonce(),
                       .uses_tls = hello.requires_tls || is_tls_required(*channel.socket, options)};
@@ -138,7 +141,8 @@ Task<Result<Identity>> authenticate_client(Channel& channel, const ClusterSecret
 }  // namespace
 
 Task<Status> run_client_handshake(Channel& channel, const Key& key, TransportOptions options) {
-  const Hello hello{generate_nonce(), key.identity, is_tls_required(*channel.socket, options)};
+  const Hello hello{generate_nonce(), key.identity, is_tls_required(*channel.socket, options),
+                    options.max_format_version};
   const std::string encoded_hello = encode(hello);
   std::string output = encode_frame(FrameType::kHello, encoded_hello, true);
   if (hello.requires_tls) {

@@ -25,6 +25,7 @@ struct Channel {
   std::unique_ptr<TlsStream> tls_stream;
   Stream* stream = socket.get();  // One of the two above.
   FrameReader reader;
+  uint32_t client_format_version = 0;  // The newest that the client supports. Set by run_server_handshake().
 };
 
 // Both functions may replace the stream of `channel` by an encrypted one. Neither has a timeout.

@@ -40,7 +40,22 @@ class RpcServer::Implementation {
   void revoke_keys(std::span<const uint64_t> key_ids) {
     if (key_ids.empty()) return;
     revoked_key_ids_.insert(key_ids.begin(), key_ids.end());
-    for (ServerConnection* connection : connections_) connection->close_if_revoked();
+    for (const Peer& peer : peers_) peer.connection->close_if_revoked();
+  }
+
+  void require_format_version(uint32_t cluster_version) {
+    cluster_version_ = std::max(cluster_version_, cluster_version);
+    for (const Peer& peer : peers_) close_if_outdated(peer);
+  }
+
+  std::vector<PeerInfo> list_peers() const {
+    std::vector<PeerInfo> infos;
+    for (const auto& [connection, channel] : peers_) {
+      const Identity& identity = connection->get_identity();
+      infos.push_back({channel->socket->get_remote_address().host, identity.name, identity.role,
+                       channel->client_format_version});
+    }
+    return infos;
   }
 
   Status check_key(const Identity& identity) const { return check_not_revoked(identity, revoked_key_ids_); }
@@ -64,6 +79,17 @@ class RpcServer::Implementation {
     TimePoint start_time;
     Event ended;
   };
+
+  struct Peer {
+    ServerConnection* connection = nullptr;
+    const Channel* channel = nullptr;
+  };
+
+  void close_if_outdated(const Peer& peer) const {
+    const Status status =
+        check_format_version("the cluster", cluster_version_, peer.channel->client_format_version);
+    if (!status) peer.connection->close(status.error());
+  }
 
   Task<> accept_connections() {
     // The owner adds its services before the first request is read.
@@ -95,8 +121,9 @@ class RpcServer::Implementation {
     if (!identity) co_return log_closure(channel, identity.error());
     const auto connection =
         std::make_shared<ServerConnection>(std::move(*identity), *dispatcher_, limits_, revoked_key_ids_);
-    const auto position = connections_.insert(connections_.end(), connection.get());
-    const absl::Cleanup remove_connection = [this, position] { connections_.erase(position); };
+    const auto position = peers_.insert(peers_.end(), Peer{connection.get(), &channel});
+    const absl::Cleanup remove_peer = [this, position] { peers_.erase(position); };
+    close_if_outdated(*position);
     log_closure(channel, co_await connection->serve(channel));
   }
 
@@ -137,7 +164,8 @@ class RpcServer::Implementation {
   absl::flat_hash_set<uint64_t> revoked_key_ids_;
   std::shared_ptr<RpcDispatcher> dispatcher_;
   absl::btree_map<uint64_t, PendingHandshake*> handshakes_;
-  std::list<ServerConnection*> connections_;
+  std::list<Peer> peers_;
+  uint32_t cluster_version_ = 0;
   uint64_t next_handshake_id_ = 0;
   Condition handshake_removed_;
   TimePoint next_warning_time_ = TimePoint::min();
@@ -156,6 +184,12 @@ Address RpcServer::get_local_address() const { return implementation_->get_local
 const ClusterSecret& RpcServer::get_cluster_secret() const { return implementation_->get_cluster_secret(); }
 
 void RpcServer::revoke_keys(std::span<const uint64_t> key_ids) { implementation_->revoke_keys(key_ids); }
+
+void RpcServer::require_format_version(uint32_t cluster_version) {
+  implementation_->require_format_version(cluster_version);
+}
+
+std::vector<PeerInfo> RpcServer::list_peers() const { return implementation_->list_peers(); }
 
 Status RpcServer::check_key(const Identity& identity) const { return implementation_->check_key(identity); }
 

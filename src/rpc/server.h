@@ -31,6 +31,16 @@ struct ServerLimits {
   uint64_t total_reply_bytes = 256 * kMiB;
 };
 
+// The client of an authenticated connection. A struct for base/codec.h.
+struct PeerInfo {
+  std::string host;
+  std::string key_name;
+  Role role = Role::kUser;
+  uint32_t max_format_version = 0;
+
+  auto operator<=>(const PeerInfo&) const = default;
+};
+
 // Accepts and authenticates connections, and dispatches each request to the RpcService at its route.
 // It stops reading from connections while the requests in progress hold too much memory.
 // Construct it while its runtime is active.
@@ -46,6 +56,9 @@ class RpcServer {
   void revoke_keys(std::span<const uint64_t> key_ids);
   // Fails with kUnauthenticated if revoke_keys() has named the key of `identity`.
   Status check_key(const Identity& identity) const;
+  // Closes the connections of programs that do not support the version, now and from now on.
+  void require_format_version(uint32_t cluster_version);
+  std::vector<PeerInfo> list_peers() const;
   // Runs a request as if `caller`, whom another server has authenticated, had sent it to this one. Fails with
   // kBusy at the memory limit of the caller's role.
   Task<Result<EncodedMessage>> dispatch_request(Identity caller, Route route, MethodId method,

@@ -20,6 +20,7 @@ class ServerConnection final : public RequestOrigin, public std::enable_shared_f
   // Serves requests until the connection fails or closes, and returns the reason.
   Task<Error> serve(Channel& channel);
   void close_if_revoked();
+  void close(Error reason);
 
   void send_reply(uint64_t call_id, Result<EncodedMessage> reply) override;
   Task<bool> reserve_reply(Route route, uint64_t byte_count) override;
@@ -38,7 +39,6 @@ class ServerConnection final : public RequestOrigin, public std::enable_shared_f
   void update_reply_charge();
   void record_progress();
   void send_frame(FrameHeader header, std::string_view fields = {}, ByteChain attachments = {});
-  void close(Error reason);
 
   // Used only during serve().
   RpcDispatcher& dispatcher_;

@@ -36,7 +36,7 @@ Result<StateCopy> decode_copy(std::string_view copy, const std::string& path) {
 
 Task<Status> write_state_payload(std::string path, std::string payload) {
   RIDGE_ASSERT(payload.size() <= kCopySize - kPrefixSize);
-  std::string body = make_key(kMaxFormatVersion, static_cast<uint32_t>(payload.size()), payload);
+  std::string body = make_key(kMinFormatVersion, static_cast<uint32_t>(payload.size()), payload);
   body.append(kCopySize - kPrefixSize - payload.size(), '\0');
   const std::string copy = make_key(kMagic, compute_checksum(body), body);
   return replace_file(std::move(path), copy + copy);
@@ -50,7 +50,7 @@ Task<Result<std::string>> read_state_payload(std::string path, bool may_rewrite)
   if (copy.has_error_code(ErrorCode::kCorrupt)) copy = decode_copy(second_copy, path);
   RIDGE_CO_TRY(copy);
   if (!may_rewrite) co_return std::move(copy->payload);
-  if (copy->format_version < kMaxFormatVersion) {
+  if (copy->format_version < kMinFormatVersion) {
     // A full or read-only disk must still serve its blobs. All versions have the same segments.
     const Status status = co_await write_state_payload(path, copy->payload);
     if (!status)

@@ -1,11 +1,14 @@
 """Runs the `ridge` executable, local clusters and mounts for the integration tests."""
 
+import contextlib
 import json
 import os
 import subprocess
 import sys
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -20,8 +23,8 @@ Argument = str | bytes | int | os.PathLike[str]
 JsonObject = dict[str, Any]
 
 
-def make_command(*arguments: Argument) -> list[bytes]:
-    return [os.fsencode(str(value) if isinstance(value, int) else value) for value in (RIDGE, *arguments)]
+def make_command(*arguments: Argument, program: Path = RIDGE) -> list[bytes]:
+    return [os.fsencode(str(value) if isinstance(value, int) else value) for value in (program, *arguments)]
 
 
 def make_environment(config_path: Path | None) -> dict[str, str]:
@@ -37,10 +40,11 @@ def run_ridge(
     exit_code: int | None = 0,
     stdin: bytes = b"",
     cwd: Path | None = None,
+    program: Path = RIDGE,
 ) -> subprocess.CompletedProcess[bytes]:
     """Runs `ridge` and asserts its exit code, unless `exit_code` is None."""
     result = subprocess.run(
-        make_command(*arguments),
+        make_command(*arguments, program=program),
         input=stdin,
         capture_output=True,
         cwd=cwd,
@@ -66,6 +70,24 @@ def wait_until(
     while not predicate():
         assert time.monotonic() < deadline, f"timeout after {timeout_s} s waiting until {description}"
         time.sleep(interval_s)
+
+
+@contextlib.contextmanager
+def repeat_in_background(action: Callable[[], None], interval_s: float = 0) -> Iterator[None]:
+    """Calls `action` in a loop on another thread, and raises its exception at the end."""
+    is_stopping = threading.Event()
+
+    def repeat_action() -> None:
+        while not is_stopping.wait(interval_s):
+            action()
+
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(repeat_action)
+        try:
+            yield
+        finally:
+            is_stopping.set()
+        future.result()
 
 
 class Cluster:

@@ -3,12 +3,10 @@
 import contextlib
 import re
 import shlex
-import threading
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from file_trees import make_bytes, read_files, write_files
-from harness import SOURCE_DIRECTORY, run_ridge, wait_until
+from harness import SOURCE_DIRECTORY, repeat_in_background, run_ridge, wait_until
 from test_monitoring import get_http_address, scrape_metrics
 from test_security import create_user
 
@@ -30,22 +28,15 @@ def read_runbook_steps():
 def run_load(cluster):
     """Writes and reads files in a loop. No command may fail, and all files must read back at the end."""
     files = {}
-    is_stopping = threading.Event()
 
     def write_and_read():
-        while not is_stopping.is_set():
-            path = f"/load/{len(files)}"
-            files[path] = make_bytes(300_000, path)
-            cluster.write_file(path, files[path])
-            assert cluster.read_file(path) == files[path]
+        path = f"/load/{len(files)}"
+        files[path] = make_bytes(300_000, path)
+        cluster.write_file(path, files[path])
+        assert cluster.read_file(path) == files[path]
 
-    with ThreadPoolExecutor() as executor:
-        future = executor.submit(write_and_read)
-        try:
-            yield
-        finally:
-            is_stopping.set()
-        future.result()
+    with repeat_in_background(write_and_read):
+        yield
     assert cluster.run("cat", *(f"ridge:{path}" for path in files)).stdout == b"".join(files.values())
 
 

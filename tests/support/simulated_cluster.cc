@@ -11,7 +11,9 @@ namespace {
 
 constexpr uint16_t kFirstPort = 7000;
 // OpenSSL draws its own random numbers, which would make runs differ.
-constexpr TransportOptions kTransport{.is_tls_enabled = false};
+TransportOptions make_transport_options(uint32_t max_format_version) {
+  return {.is_tls_enabled = false, .max_format_version = max_format_version};
+}
 
 Task<> run_thread(Task<Status> task, Status& status, Event& failed) {
   if (const Status result = co_await task; !result && status) {
@@ -125,7 +127,7 @@ Task<Result<std::string>> SimulatedCluster::find_leader_name(ShardId shard_id) {
 ConnectionOptions SimulatedCluster::get_connection_options(Identity identity) const {
   return {.meta_addresses = make_node_options("").meta_addresses,
           .key = derive_key(cluster_secret_, std::move(identity)),
-          .transport = kTransport,
+          .transport = make_transport_options(options_.client_format_version),
           .write_shape = options_.write_shape};
 }
 
@@ -152,11 +154,16 @@ StorageServerOptions& SimulatedCluster::get_storage_options(const std::string& n
   return server;
 }
 
+NodeOptions& SimulatedCluster::get_node_options(const std::string& node_name) {
+  return node_name.starts_with("meta") ? get_meta_options(node_name).node
+                                       : get_storage_options(node_name).node;
+}
+
 NodeOptions SimulatedCluster::make_node_options(const std::string& node_name) const {
   NodeOptions node{.name = node_name,
                    .address = {node_name, kFirstPort},
                    .cluster_secret = cluster_secret_,
-                   .transport = kTransport};
+                   .transport = make_transport_options(kMaxFormatVersion)};
   for (uint32_t index = 0; index < options_.meta_count; ++index)
     node.meta_addresses.push_back({fmt::format("meta-{}", index), kFirstPort});
   return node;

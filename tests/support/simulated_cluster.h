@@ -25,7 +25,8 @@ struct SimulatedClusterOptions {
   // Each node gets a copy, with its own name, addresses and directory.
   MetaNodeOptions meta{.root = {.failure_delay = 60s, .meta_failure_delay = 60s}};
   TargetOptions target{.capacity_bytes = kGiB};
-  WriteShapeOptions write_shape;  // Of the clients.
+  WriteShapeOptions write_shape;                       // Of the clients.
+  uint32_t client_format_version = kMaxFormatVersion;  // The newest that the clients support.
 };
 
 // Node "meta-N" or "storage-N" runs on the host of that name, with its data below /data: a storage server's
@@ -61,6 +62,7 @@ class SimulatedCluster {
   // The options that start_node() will use. A test may change them.
   MetaNodeOptions& get_meta_options(const std::string& node_name);
   StorageServerOptions& get_storage_options(const std::string& node_name);
+  NodeOptions& get_node_options(const std::string& node_name);
 
  private:
   NodeOptions make_node_options(const std::string& node_name) const;

@@ -22,6 +22,7 @@
 #include "simulation/cluster/mount_workload.h"
 #include "simulation/cluster/override_check.h"
 #include "simulation/cluster/power_cut_check.h"
+#include "simulation/cluster/upgrade_check.h"
 #include "simulation/cluster/user_redundancy_check.h"
 
 namespace ridge {
@@ -140,6 +141,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   bool is_page_cache_only = false;
   bool should_check_override = false;
   bool should_check_power_cut = false;
+  bool should_check_upgrade = false;
   bool should_run_mounts = false;
   CLI::App parser("Simulates a cluster under faults, and stops at the first seed that fails.");
   parser.add_option("first_seed", first_seed);
@@ -150,6 +152,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   parser.add_flag("--page-cache-only", is_page_cache_only, "Runs only that workload, with 1 s leases");
   parser.add_flag("--override", should_check_override, "Runs only the check of overridden shards");
   parser.add_flag("--power-cut", should_check_power_cut, "Runs only the check of a power cut");
+  parser.add_flag("--upgrade", should_check_upgrade, "Runs only the check of a rolling upgrade");
   parser.add_flag("--mounts", should_run_mounts,
                   "Runs only mounts on a model of the kernel, and their workloads");
   CLI11_PARSE(parser, argument_count, arguments);
@@ -166,6 +169,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
           if (should_run_mounts) return ridge::run_mount_scenario(simulator, required_fault_name);
           if (should_check_override) return ridge::check_override(simulator);
           if (should_check_power_cut) return ridge::check_power_cut(simulator);
+          if (should_check_upgrade) return ridge::check_upgrade(simulator);
           return ridge::run_scenario(simulator, required_fault_name, is_page_cache_only);
         },
         seed, std::chrono::minutes(20));

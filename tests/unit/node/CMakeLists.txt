@@ -1,1 +1,1 @@
-ridge_add_test(node ridge_test_cluster)
+ridge_add_test(node ridge_admin ridge_test_cluster)
