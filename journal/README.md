@@ -169,6 +169,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [436](436-earlier-contents.md) Who may read earlier contents
 - [550](550-masked-reads.md) Masked reads, and a `chmod` beside unsynced writes
 - [551](551-acls.md) POSIX ACLs
+- [552](552-owner-quotas.md) Quotas of users and groups, and of stored bytes
 
 ## Commands, libraries and packages
 

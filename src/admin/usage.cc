@@ -40,6 +40,13 @@ Task<SpaceReport> measure_space(ClusterConnection& connection, Credentials crede
   SpaceReport report{{std::max<uint64_t>(get_logical_bytes(layout, capacity_bytes), 1)},
                      {get_logical_bytes(layout, count_placeable_bytes(available_bytes, layout))}};
   for (const TreeReport& tree : limits.trees) {
+    if (tree.limit && tree.limit->stored_bytes != 0) {
+      apply_limit(report,
+                  {{},
+                   {get_logical_bytes(layout, tree.usage.stored_bytes)},
+                   Usage{std::max<uint64_t>(get_logical_bytes(layout, tree.limit->stored_bytes), 1)}},
+                  &Usage::byte_count);
+    }
     apply_limit(report, tree, &Usage::byte_count);
     apply_limit(report, tree, &Usage::file_count);
   }
@@ -52,17 +59,18 @@ Task<Result<TreeReport>> get_tree_report(ClusterConnection& connection, Credenti
                                GetQuotaRequest{{std::move(credentials)}, directory_id});
 }
 
-Task<Result<absl::btree_map<uint32_t, Usage>>> list_owner_usage(ClusterConnection& connection) {
+Task<Result<absl::btree_map<uint32_t, Usage>>> list_owner_usage(ClusterConnection& connection,
+                                                                QuotaKind kind) {
   absl::btree_map<uint32_t, Usage> usages;
   for (uint32_t id = 1; id <= connection.get_map()->get_shard_count(); ++id) {
-    for (ListOwnerUsageRequest request;;) {
+    for (ListOwnerUsageRequest request{.kind = kind};;) {
       RIDGE_CO_ASSIGN(const auto page, co_await connection.call_shard(ShardId{id}, request));
       if (page.owners.empty()) break;
-      for (const OwnerUsage& owner : page.owners) usages[owner.user_id] += owner.usage;
-      request.first_user_id = uint64_t{page.owners.back().user_id} + 1;
+      for (const OwnerUsage& owner : page.owners) usages[owner.owner_id] += owner.usage;
+      request.first_owner_id = uint64_t{page.owners.back().owner_id} + 1;
     }
   }
-  for (auto& [user_id, usage] : usages) usage = usage.get_saturated_counts();
+  for (auto& [owner_id, usage] : usages) usage = usage.get_saturated_counts();
   co_return usages;
 }
 

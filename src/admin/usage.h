@@ -10,8 +10,9 @@ namespace ridge {
 Task<Result<TreeReport>> get_tree_report(ClusterConnection& connection, Credentials credentials,
                                          InodeId directory_id);
 
-// Returns the usage of the whole cluster, by uid.
-Task<Result<absl::btree_map<uint32_t, Usage>>> list_owner_usage(ClusterConnection& connection);
+// Returns the usage of the whole cluster, by uid or by gid.
+Task<Result<absl::btree_map<uint32_t, Usage>>> list_owner_usage(ClusterConnection& connection,
+                                                                QuotaKind kind = QuotaKind::kUser);
 
 // In logical bytes. The file counts are zero unless a quota limits them.
 struct SpaceReport {

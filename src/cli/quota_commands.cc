@@ -12,22 +12,39 @@ struct QuotaArguments : FileArguments {
   SetQuotaRequest request;
 };
 
-Json convert_report_to_json(std::string_view path, const TreeReport& report) {
+// `row` names the tree or the owner.
+Json add_report_fields(Json row, const TreeReport& report) {
   const Usage limit = report.limit.value_or(Usage());
   const auto convert_limit = [](uint64_t value) { return value == 0 ? Json() : Json(value); };
-  return {{"path", path},
-          {"used_bytes", report.usage.byte_count},
-          {"limit_bytes", convert_limit(limit.byte_count)},
-          {"file_count", report.usage.file_count},
-          {"file_limit", convert_limit(limit.file_count)}};
+  row.update({{"used_bytes", report.usage.byte_count},
+              {"limit_bytes", convert_limit(limit.byte_count)},
+              {"file_count", report.usage.file_count},
+              {"file_limit", convert_limit(limit.file_count)},
+              {"stored_bytes", report.usage.stored_bytes},
+              {"stored_limit_bytes", convert_limit(limit.stored_bytes)}});
+  return row;
+}
+
+Json convert_report_to_json(std::string_view path, const TreeReport& report) {
+  return add_report_fields({{"path", path}}, report);
+}
+
+Json convert_report_to_json(QuotaKey owner, const TreeReport& report) {
+  return add_report_fields(owner.kind == QuotaKind::kUser
+                               ? Json{{"user", get_user_name(owner.id)}, {"uid", owner.id}}
+                               : Json{{"group", get_group_name(owner.id)}, {"gid", owner.id}},
+                           report);
 }
 
 std::string format_report(const TreeReport& report) {
   const Usage limit = report.limit.value_or(Usage());
-  return fmt::format("{} of {}, {} of {} files", format_size(report.usage.byte_count),
-                     limit.byte_count == 0 ? "unlimited" : format_size(limit.byte_count),
-                     report.usage.file_count,
-                     limit.file_count == 0 ? "unlimited" : std::to_string(limit.file_count));
+  std::string text = fmt::format("{} of {}, {} of {} files", format_size(report.usage.byte_count),
+                                 limit.byte_count == 0 ? "unlimited" : format_size(limit.byte_count),
+                                 report.usage.file_count,
+                                 limit.file_count == 0 ? "unlimited" : std::to_string(limit.file_count));
+  if (limit.stored_bytes == 0) return text;
+  return fmt::format("{}, {} of {} stored", text, format_size(report.usage.stored_bytes),
+                     format_size(limit.stored_bytes));
 }
 
 void print_report(FileBatch& batch, FileName name, const TreeReport& report) {
@@ -68,7 +85,7 @@ Task<Status> print_mounted_quota(FileBatch& batch, MountedFiles& files, const Op
   co_return {};
 }
 
-Task<Status> run_get(FileBatch& batch, const FileArguments& arguments) {
+Task<Status> run_get(FileBatch& batch, const QuotaArguments& arguments) {
   const Selection selection{Selection::Types::kDirectories, arguments.is_recursive};
   if (!batch.has_session())
     co_return co_await MountedFiles(batch).visit_entries(
@@ -89,49 +106,103 @@ Task<Result<std::vector<Json>>> list_tree_rows(Session& session) {
   co_return rows;
 }
 
-Task<Result<std::vector<Json>>> list_owner_rows(Session& session) {
-  RIDGE_CO_ASSIGN(const auto usages, co_await list_owner_usage(session.get_connection()));
-  std::vector<Json> rows;
-  for (const auto& [user_id, usage] : usages) {
-    rows.push_back({{"user", get_user_name(user_id)},
-                    {"uid", user_id},
-                    {"used_bytes", usage.byte_count},
-                    {"file_count", usage.file_count}});
+Task<Result<std::vector<Json>>> list_owner_rows(Session& session, QuotaKind kind) {
+  RIDGE_CO_ASSIGN(const auto usages, co_await list_owner_usage(session.get_connection(), kind));
+  RIDGE_CO_ASSIGN(const auto reply,
+                  co_await session.get_connection().call_shard(kQuotaShard, ListQuotasRequest{}));
+  absl::btree_map<QuotaKey, TreeReport> reports;
+  for (const auto& [owner_id, usage] : usages) reports[{kind, owner_id}].usage = usage;
+  for (const OwnerQuota& quota : reply.owner_quotas) {
+    if (quota.owner.kind == kind) reports[quota.owner].limit = quota.limit;
   }
+  std::vector<Json> rows;
+  for (const auto& [owner, report] : reports) rows.push_back(convert_report_to_json(owner, report));
   co_return rows;
 }
 
-Task<Result<ExitCode>> run_list(std::shared_ptr<bool> should_list_owners, ClusterContext context) {
+Task<Result<ExitCode>> run_list(std::shared_ptr<QuotaKind> kind, ClusterContext context) {
   RIDGE_CO_ASSIGN(std::vector<Json> rows,
-                  co_await (*should_list_owners ? list_owner_rows : list_tree_rows)(context.session));
+                  co_await (*kind == QuotaKind::kTree ? list_tree_rows(context.session)
+                                                      : list_owner_rows(context.session, *kind)));
   std::ranges::stable_sort(rows, std::greater(),
                            [](const Json& row) { return row.at("used_bytes").get<uint64_t>(); });
   context.output.write(format_rows(rows, context.is_json));
   co_return ExitCode::kSuccess;
 }
 
+Task<Result<ExitCode>> run_on_owner(SetQuotaRequest request, bool should_change, ClusterContext context) {
+  Session& session = context.session;
+  const QuotaKey owner = *request.owner;
+  request.header.credentials = session.get_credentials();
+  if (should_change)
+    RIDGE_CO_TRY(co_await session.get_client().get_shard_caller().call_mutation(kQuotaShard, request));
+  RIDGE_CO_ASSIGN(const TreeReport report,
+                  co_await session.get_connection().call_shard(kQuotaShard, GetOwnerQuotaRequest{owner}));
+  context.output.write(context.is_json ? format_rows({convert_report_to_json(owner, report)}, true)
+                                       : fmt::format("{}: {}\n", format_owner(owner), format_report(report)));
+  co_return ExitCode::kSuccess;
+}
+
+// Adds a command on directories, or on one user or group.
+CLI::App& add_quota_command(CommandLine& command_line, const std::string& name,
+                            const std::string& description, const FileCommandOptions& options,
+                            const std::shared_ptr<QuotaArguments>& arguments) {
+  CLI::App& command = command_line.add_command(name, description, [=](const GlobalOptions& global) {
+    if (arguments->request.owner) {
+      return run_cluster_command(global, std::bind_front(run_on_owner, arguments->request,
+                                                         options.is_mutating && !arguments->is_dry_run));
+    }
+    return FileBatch::run(global, *arguments, options, [&](FileBatch& batch) {
+      return (options.is_mutating ? run_change : run_get)(batch, *arguments);
+    });
+  });
+  add_file_options(command, *arguments, options);
+  const auto add_owner_option = [&](const std::string& option_name, QuotaKind kind, auto parse_id) {
+    const auto parse = [=](std::string_view text) -> Result<QuotaKey> {
+      RIDGE_ASSIGN(const uint32_t id, parse_id(text));
+      return QuotaKey{kind, id};
+    };
+    return add_parsed_option(command, option_name, arguments->request.owner, parse,
+                             "All of its files, instead of a PATH")
+        ->excludes("PATH", "--files-from", "--recursive");
+  };
+  CLI::Option* const user_option = add_owner_option("--user", QuotaKind::kUser, parse_user)->type_name("UID");
+  add_owner_option("--group", QuotaKind::kGroup, parse_group)->type_name("GID")->excludes(user_option);
+  return command;
+}
+
 }  // namespace
 
 void add_quota_commands(CommandLine& command_line) {
-  command_line.add_group("quota", "Limit and show the usage of directory trees");
+  command_line.add_group("quota", "Limit and show the usage of directory trees, users and groups");
   const auto arguments = std::make_shared<QuotaArguments>();
-  CLI::App& set = add_file_command(command_line, "quota set", "Limit all that is below directories",
-                                   {.is_mutating = true}, arguments, run_change);
+  CLI::App& set =
+      add_quota_command(command_line, "quota set", "Limit all that is below directories, or a user or group",
+                        {.is_mutating = true}, arguments);
   add_parsed_option(set, "--bytes", arguments->request.byte_limit, parse_size,
                     "Sum of the file sizes; 0 is no limit (default: unchanged)")
+      ->type_name("SIZE");
+  add_parsed_option(set, "--stored-bytes", arguments->request.stored_byte_limit, parse_size,
+                    "The same with all mirrors and parity; 0 is no limit (default: unchanged)")
       ->type_name("SIZE");
   add_count_option(set, "--files", arguments->request.file_limit, 0, UINT32_MAX,
                    "Files, directories and links; 0 is no limit (default: unchanged)");
   const auto removal = std::make_shared<QuotaArguments>();
   removal->request.should_remove = true;
-  add_file_command(command_line, "quota remove", "Remove the quotas of directories", {.is_mutating = true},
-                   removal, run_change);
-  add_file_command(command_line, "quota get", "Show the usage and limits of directories",
-                   {.works_without_key = true}, std::make_shared<FileArguments>(), run_get);
-  const auto should_list_owners = std::make_shared<bool>();
-  add_cluster_command(command_line, "quota list", "Show all quotas with their usage",
-                      std::bind_front(run_list, should_list_owners))
-      .add_flag("--owners", *should_list_owners, "Show the usage of each owner instead");
+  add_quota_command(command_line, "quota remove", "Remove the quotas of directories, or of a user or group",
+                    {.is_mutating = true}, removal);
+  add_quota_command(command_line, "quota get",
+                    "Show the usage and limits of directories, or of a user or group",
+                    {.works_without_key = true}, std::make_shared<QuotaArguments>());
+  const auto kind = std::make_shared<QuotaKind>();
+  CLI::App& list =
+      add_cluster_command(command_line, "quota list", "Show the quotas of directories with their usage",
+                          std::bind_front(run_list, kind));
+  CLI::Option* const owners_option =
+      list.add_flag_callback("--owners", [kind] { *kind = QuotaKind::kUser; }, "Show each user instead");
+  list.add_flag_callback(
+          "--groups", [kind] { *kind = QuotaKind::kGroup; }, "Show each group instead")
+      ->excludes(owners_option);
 }
 
 }  // namespace ridge

@@ -81,6 +81,10 @@ std::optional<AuditedOperation> describe_request(const CreateRequest& request) {
 
 std::optional<AuditedOperation> describe_request(const SetQuotaRequest& request) {
   std::vector<std::string> options;
+  if (const std::optional<QuotaKey>& owner = request.owner)
+    options.push_back(fmt::format("--{} {}", owner->kind == QuotaKind::kUser ? "user" : "group", owner->id));
+  if (request.stored_byte_limit)
+    options.push_back(fmt::format("--stored-bytes {}", *request.stored_byte_limit));
   if (request.byte_limit) options.push_back(fmt::format("--bytes {}", *request.byte_limit));
   if (request.file_limit) options.push_back(fmt::format("--files {}", *request.file_limit));
   return AuditedOperation{request.should_remove ? "quota remove" : "quota set",

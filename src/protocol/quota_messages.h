@@ -13,7 +13,7 @@ namespace ridge {
 
 // The shard that has the original of the QuotaTable. It also has the lock on directory moves.
 inline constexpr ShardId kQuotaShard = get_shard_id(kRootInode);
-inline constexpr size_t kMaxQuotaCount = 16384;
+inline constexpr size_t kMaxQuotaCount = 16384;  // Of trees, and separately of users and groups.
 
 // Totals over the regular files that have a name. Targets that are only down do not count as damage. The
 // operators wrap around.
@@ -47,6 +47,8 @@ struct Usage {
       0;  // Files without a name. They keep the counter of their directory, with its trees.
   TreeTotals totals;
   uint64_t foreign_link_count = 0;  // Names of regular files that count in another directory.
+  uint64_t stored_bytes = 0;        // `byte_count` with all mirrors and parity: see get_content_usage().
+  int64_t stored_bytes_high = 0;
 
   bool operator==(const Usage&) const = default;
   Usage operator+(Usage other) const {
@@ -56,7 +58,10 @@ struct Usage {
             byte_count_high + other.byte_count_high + int64_t{has_carry},
             orphan_count + other.orphan_count,
             totals + other.totals,
-            foreign_link_count + other.foreign_link_count};
+            foreign_link_count + other.foreign_link_count,
+            stored_bytes + other.stored_bytes,
+            stored_bytes_high + other.stored_bytes_high +
+                int64_t{stored_bytes + other.stored_bytes < stored_bytes}};
   }
   Usage operator-(Usage other) const {
     const bool has_borrow = byte_count < other.byte_count;
@@ -65,10 +70,16 @@ struct Usage {
             byte_count_high - other.byte_count_high - int64_t{has_borrow},
             orphan_count - other.orphan_count,
             totals + -other.totals,
-            foreign_link_count - other.foreign_link_count};
+            foreign_link_count - other.foreign_link_count,
+            stored_bytes - other.stored_bytes,
+            stored_bytes_high - other.stored_bytes_high - int64_t{stored_bytes < other.stored_bytes}};
   }
-  // Returns the two members that have limits. `byte_count` saturates at UINT64_MAX.
-  Usage get_saturated_counts() const { return {byte_count_high > 0 ? UINT64_MAX : byte_count, file_count}; }
+  // Returns the members that have limits. They saturate at UINT64_MAX.
+  Usage get_saturated_counts() const {
+    return {.byte_count = byte_count_high > 0 ? UINT64_MAX : byte_count,
+            .file_count = file_count,
+            .stored_bytes = stored_bytes_high > 0 ? UINT64_MAX : stored_bytes};
+  }
   void operator+=(Usage other) { *this = *this + other; }
 };
 
@@ -77,12 +88,33 @@ struct Quota {
   Usage limit;  // A member that is zero has no limit.
 };
 
+enum class QuotaKind : uint8_t { kTree = 0, kUser, kGroup };
+
+// What a quota limits. A user and a group are the owners of an inode.
+struct QuotaKey {
+  QuotaKind kind = QuotaKind::kTree;
+  uint64_t id = 0;  // An InodeId, a uid or a gid.
+
+  auto operator<=>(const QuotaKey&) const = default;
+};
+
+// Returns text such as "uid 1001".
+inline std::string format_owner(QuotaKey owner) {
+  return (owner.kind == QuotaKind::kUser ? "uid " : "gid ") + std::to_string(owner.id);
+}
+
+struct OwnerQuota {
+  QuotaKey owner;
+  Usage limit;
+};
+
 struct QuotaTable {
   uint64_t version = 0;
   // The version of the last change after which some directory was in other trees with a quota than before.
   uint64_t tree_version = 0;
-  std::vector<Quota> quotas;  // Sorted by tree_id.
-  uint64_t move_id = 0;       // If `version` is that of an announced directory move.
+  std::vector<Quota> quotas;             // Sorted by tree_id.
+  uint64_t move_id = 0;                  // If `version` is that of an announced directory move.
+  std::vector<OwnerQuota> owner_quotas;  // Sorted by owner.
 };
 
 // To kQuotaShard. It replies once every shard enforces the change. A limit that is not set stays as it is.
@@ -97,6 +129,8 @@ struct SetQuotaRequest {
   std::optional<uint64_t> byte_limit;
   std::optional<uint64_t> file_limit;
   bool should_remove = false;
+  std::optional<uint64_t> stored_byte_limit;
+  std::optional<QuotaKey> owner;  // Instead of `tree_id`.
 };
 
 struct TreeReport {
@@ -113,6 +147,15 @@ struct GetQuotaRequest {
 
   RequestHeader header;
   InodeId tree_id{};
+};
+
+// To any shard. A user key may ask for its own uid and groups. The reply has no `tree_id`. Safe to retry.
+struct GetOwnerQuotaRequest {
+  static constexpr MethodId kMethod = 550;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = TreeReport;
+
+  QuotaKey owner;
 };
 
 // Returns what limits new data in a directory, or in a file. To the inode's shard. Safe to retry.
@@ -134,11 +177,12 @@ struct ListQuotasRequest {
   static constexpr Role kMinimumRole = Role::kMount;
   struct Reply {
     std::vector<TreeReport> trees;
+    std::vector<OwnerQuota> owner_quotas;
   };
 };
 
 struct OwnerUsage {
-  uint32_t user_id = 0;
+  uint32_t owner_id = 0;
   Usage usage;
 };
 
@@ -150,7 +194,8 @@ struct ListOwnerUsageRequest {
     std::vector<OwnerUsage> owners;  // Sorted. Empty at the end of the listing.
   };
 
-  uint64_t first_user_id = 0;
+  uint64_t first_owner_id = 0;
+  QuotaKind kind = QuotaKind::kTree;  // kUser or kGroup.
 };
 
 // Compares one shard's counters with its inodes. Repeat it with the same random id until it is finished.
@@ -167,7 +212,7 @@ struct CheckUsageRequest {
 
 // The remaining requests are between shards, and are safe to retry.
 
-// To kQuotaShard. The reply omits `quotas` unless it is newer than `known_version`.
+// To kQuotaShard. The reply omits the quotas unless it is newer than `known_version`.
 struct GetQuotaTableRequest {
   static constexpr MethodId kMethod = 475;
   static constexpr Role kMinimumRole = Role::kServer;
@@ -187,6 +232,7 @@ struct GetTreeUsageRequest {
 
   uint64_t table_version = 0;
   std::vector<InodeId> tree_ids;
+  std::optional<QuotaKey> owner;  // Its usage follows those of the trees.
 };
 
 // Asks how much of a quota the shard may come to use without asking the other shards.
@@ -200,7 +246,7 @@ struct GetReservationRequest {
   };
 
   uint64_t table_version = 0;
-  InodeId tree_id{};
+  QuotaKey key;
   bool should_release = false;  // The shard first gives up what it has reserved but not used.
 };
 

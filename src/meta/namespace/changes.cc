@@ -51,8 +51,10 @@ Status check_link_quota(Shard& shard, Transaction& transaction, const Inode& ino
                         const LinkChange& change) {
   const Link& link = *change.added_link;
   QuotaEnforcer& quotas = shard.get_quotas();
-  if (inode.links.empty() && !change.removed_link)
+  if (inode.links.empty() && !change.removed_link) {
     RIDGE_TRY(quotas.check_growth(transaction, link.directory_id, {.file_count = 1}));
+    RIDGE_TRY(quotas.check_owner_growth(transaction, inode, {.file_count = 1}));
+  }
   const Charge charge = get_charge(inode);
   // Neither the trees that count the file nor those that already have this link grow.
   return quotas.check_growth(
@@ -115,8 +117,10 @@ Status check_change(Namespace& services, RequestContext& context, const Director
     return check_entries_unlocked(services.shard, existing->id);
   }
   if (!existing.has_error_code(ErrorCode::kStaleHandle)) return existing.error();
-  const Charge charge = get_charge(creation.inode);
-  return services.shard.get_quotas().check_growth(context.transaction, charge.directory_id, charge.usage);
+  // A partition's copy does not count.
+  if (get_shard_id(creation.inode.id) != services.shard.get_id()) return {};
+  return services.shard.get_quotas().check_inode_growth(context.transaction, creation.inode,
+                                                        {.file_count = 1});
 }
 
 void apply_change(Namespace& services, RequestContext& context, const DirectoryUpdate& update);

@@ -66,6 +66,7 @@ Result<InodeReply> store_new_inode(Namespace& services, RequestContext& context,
   }
   RIDGE_TRY(check_metadata_space(services.shard));
   Inode inode = make_requested_inode(context.caller, request, directory, inode_id, context.now);
+  RIDGE_TRY(services.shard.get_quotas().check_owner_growth(context.transaction, inode, {.file_count = 1}));
   if (inode.type == FileType::kRegular) {
     if (request.open.should_keep_open) RIDGE_TRY(services.lifetime.register_session(context));
     RIDGE_TRY(services.files.create_file(context.transaction, inode,

@@ -6,6 +6,7 @@
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
+#include "meta/quota/quota_enforcer.h"
 #include "meta/records.h"
 
 namespace ridge {
@@ -66,8 +67,17 @@ Result<Inode> load_changed_inode(Namespace& services, RequestContext& context,
   return inode;
 }
 
+// `inode` has the new owners, and the size from before `change`.
+Status check_new_owners(Shard& shard, Transaction& transaction, const AttributeChange& change, Inode inode) {
+  RIDGE_ASSIGN(const Inode old_inode, shard.get_inodes().load(transaction, inode.id));
+  inode.contents.layout.size = std::min(change.size.value_or(inode.contents.layout.size), kMaxFileSize);
+  return shard.get_quotas().check_owner_growth(transaction, inode, get_charge(inode).usage, &old_inode);
+}
+
 Result<InodeReply> store_changed_inode(Namespace& services, RequestContext& context,
                                        const SetAttributesRequest& request, Inode& inode) {
+  if ((request.change.user_id || request.change.group_id) && !RIDGE_IS_BUG_PLANTED("chown-ignores-quota"))
+    RIDGE_TRY(check_new_owners(services.shard, context.transaction, request.change, inode));
   // The commit of an earlier write would replace the time, clear the set-id bits, or lack permission.
   if (inode.type == FileType::kRegular &&
       (request.change.modification_time || request.change.changes_permissions()))

@@ -9,15 +9,17 @@
 namespace ridge {
 namespace {
 
-constexpr std::array kMembers = {&Usage::byte_count, &Usage::file_count};
+constexpr std::array kMembers = {&Usage::byte_count, &Usage::file_count, &Usage::stored_bytes};
 // The request that caused a reservation is repeated within this time, so no shard can release it earlier.
 constexpr Duration kMinReservationTime = 300ms;
 // A prepared removal may be about to free space. But it may also belong to the rename that caused the poll.
 constexpr Duration kMaxPreparedChangeWait = 100ms;
 
 Usage get_maximum(Usage left, Usage right) {
-  return {std::max(left.get_saturated_counts().byte_count, right.get_saturated_counts().byte_count),
-          std::max(left.file_count, right.file_count)};
+  Usage maximum = left.get_saturated_counts();
+  for (const auto member : kMembers)
+    maximum.*member = std::max(maximum.*member, right.get_saturated_counts().*member);
+  return maximum;
 }
 
 Usage get_minimum(Usage left, Usage right) {
@@ -27,22 +29,34 @@ Usage get_minimum(Usage left, Usage right) {
 // True if each member that grows and has a limit stays within `bound`.
 bool is_within_bound(Usage limit, Usage usage, Usage growth, Usage bound) {
   return std::ranges::all_of(kMembers, [&](auto member) {
-    return limit.*member == 0 || growth.*member == 0 ||
+    return limit.*member == 0 || growth.get_saturated_counts().*member == 0 ||
            (usage + growth).get_saturated_counts().*member <= bound.*member;
   });
 }
 
+QuotaKey make_tree_key(InodeId tree_id) { return {QuotaKind::kTree, to_integer(tree_id)}; }
+
+std::array<QuotaKey, 2> list_owner_keys(const Inode& inode) {
+  return {{{QuotaKind::kUser, inode.user_id}, {QuotaKind::kGroup, inode.group_id}}};
+}
+
 }  // namespace
 
-Status check_limit(Usage limit, Usage usage, Usage growth) {
-  if (is_within_bound(limit, usage, growth, limit)) return {};
-  const bool has_bytes = is_within_bound(limit, usage, {.byte_count = growth.byte_count}, limit);
-  const auto member = has_bytes ? &Usage::file_count : &Usage::byte_count;
-  return make_error(ErrorCode::kQuotaExceeded,
-                    "disk quota exceeded: a directory above it may hold {} {}, has {} and would get {} more; "
-                    "see 'ridge quota'",
-                    limit.*member, has_bytes ? "files" : "bytes", usage.get_saturated_counts().*member,
-                    growth.get_saturated_counts().*member);
+Status check_limit(QuotaKey key, Usage limit, Usage usage, Usage growth) {
+  for (const auto member : kMembers) {
+    Usage member_limit;
+    member_limit.*member = limit.*member;
+    if (is_within_bound(member_limit, usage, growth, limit)) continue;
+    return make_error(
+        ErrorCode::kQuotaExceeded,
+        "disk quota exceeded: {} may hold {} {}, has {} and would get {} more; see 'ridge quota'",
+        key.kind == QuotaKind::kTree ? "a directory above it" : format_owner(key), limit.*member,
+        member == &Usage::file_count   ? "files"
+        : member == &Usage::byte_count ? "bytes"
+                                       : "bytes with mirrors and parity",
+        usage.get_saturated_counts().*member, growth.get_saturated_counts().*member);
+  }
+  return {};
 }
 
 Result<TreeList> QuotaEnforcer::get_trees(Transaction& transaction, InodeId directory_id) {
@@ -53,11 +67,8 @@ Result<TreeList> QuotaEnforcer::get_trees(Transaction& transaction, InodeId dire
   return make_error(ErrorCode::kBusy, "the quotas above the directory are not known yet");
 }
 
-Usage QuotaEnforcer::get_own_usage(Transaction& transaction, InodeId tree_id) {
-  return shard_.get_inodes()
-      .get_ledger()
-      .get_counter(transaction, {CounterKind::kTree, to_integer(tree_id)})
-      .usage;
+Usage QuotaEnforcer::get_own_usage(Transaction& transaction, QuotaKey key) {
+  return shard_.get_inodes().get_ledger().get_counter(transaction, get_counter_key(key)).usage;
 }
 
 Usage QuotaEnforcer::get_granted(const Reservation& reservation) const {
@@ -65,6 +76,15 @@ Usage QuotaEnforcer::get_granted(const Reservation& reservation) const {
       reservation.table_version == tracker_.get_table().version &&
       (reservation.is_usage_exact || get_time() < reservation.grant_time + kMinReservationTime);
   return is_valid ? reservation.granted : Usage();
+}
+
+Status QuotaEnforcer::check_reservation(Transaction& transaction, QuotaKey key, Usage growth) {
+  const Usage* limit = tracker_.find_limit(key);
+  if (limit == nullptr ||
+      is_within_bound(*limit, get_own_usage(transaction, key), growth, get_granted(reservations_[key])))
+    return {};
+  demand_ = {.key = key, .growth = growth};
+  return make_error(ErrorCode::kBusy, "the shards have not yet reserved the quota");
 }
 
 Status QuotaEnforcer::check_growth(Transaction& transaction, InodeId directory_id, Usage growth,
@@ -79,32 +99,56 @@ Status QuotaEnforcer::check_growth(Transaction& transaction, InodeId directory_i
     source_tree_ids.insert(source_tree_ids.end(), ids.begin(), ids.end());
   }
   for (const InodeId tree_id : tree_ids) {
-    const Quota* quota = tracker_.find_quota(tree_id);
-    if (quota == nullptr || std::ranges::count(source_tree_ids, tree_id) > 0 ||
-        is_within_bound(quota->limit, get_own_usage(transaction, tree_id), growth,
-                        get_granted(reservations_[tree_id])))
-      continue;
-    demand_ = {.tree_id = tree_id, .growth = growth};
-    return make_error(ErrorCode::kBusy, "the shards have not yet reserved the directory's quota");
+    if (std::ranges::count(source_tree_ids, tree_id) == 0)
+      RIDGE_TRY(check_reservation(transaction, make_tree_key(tree_id), growth));
   }
   return {};
 }
 
-Status QuotaEnforcer::check_size(Transaction& transaction, const Inode& inode, uint64_t size) {
-  const uint64_t old_size = inode.contents.layout.size;
-  return check_growth(transaction, get_parent_id(inode), {.byte_count = size - std::min(size, old_size)});
+Status QuotaEnforcer::check_owner_growth(Transaction& transaction, const Inode& inode, Usage growth,
+                                         const Inode* source) {
+  for (const QuotaKey key : list_owner_keys(inode)) {
+    if (source == nullptr || std::ranges::count(list_owner_keys(*source), key) == 0)
+      RIDGE_TRY(check_reservation(transaction, key, growth));
+  }
+  return {};
+}
+
+Status QuotaEnforcer::check_inode_growth(Transaction& transaction, const Inode& inode, Usage growth,
+                                         const Inode* source) {
+  RIDGE_TRY(check_growth(transaction, get_parent_id(inode), growth,
+                         {source != nullptr ? get_parent_id(*source) : InodeId{}}));
+  return check_owner_growth(transaction, inode, growth, source);
+}
+
+Status QuotaEnforcer::check_mirrors(Transaction& transaction, const Inode& inode,
+                                    std::span<const Mirror> mirrors) {
+  const Usage old_usage = get_charge(inode).usage;
+  const Usage growth = get_content_usage(mirrors, old_usage.byte_count) - old_usage;
+  if (growth.stored_bytes_high < 0 || RIDGE_IS_BUG_PLANTED("new-mirrors-ignore-quota")) return {};
+  return check_inode_growth(transaction, inode, {.stored_bytes = growth.get_saturated_counts().stored_bytes});
+}
+
+Status QuotaEnforcer::check_size(Transaction& transaction, const Inode& inode, uint64_t size,
+                                 const Inode* source) {
+  const FileLayout& layout = inode.contents.layout;
+  if (size <= layout.size) return {};
+  return check_inode_growth(
+      transaction, inode,
+      get_content_usage(layout.mirrors, size) - get_content_usage(layout.mirrors, layout.size), source);
 }
 
 bool QuotaEnforcer::is_known_to_lack_room(Transaction& transaction, const Inode& inode, uint64_t byte_count) {
+  const auto lacks_room = [&](QuotaKey key) {
+    const Usage* limit = tracker_.find_limit(key);
+    return limit != nullptr &&
+           !is_within_bound(*limit, get_own_usage(transaction, key) + reservations_[key].peer_usage,
+                            get_content_usage(inode.contents.layout.mirrors, byte_count), *limit);
+  };
+  if (std::ranges::any_of(list_owner_keys(inode), lacks_room)) return true;
   if (tracker_.get_table().quotas.empty() || get_parent_id(inode) == InodeId{}) return false;
   const TreeList* tree_ids = shard_.get_inodes().get_ledger().find_trees(transaction, get_parent_id(inode));
-  return tree_ids != nullptr && std::ranges::any_of(TreeList(*tree_ids), [&](InodeId tree_id) {
-           const Quota* quota = tracker_.find_quota(tree_id);
-           return quota != nullptr &&
-                  !is_within_bound(quota->limit,
-                                   get_own_usage(transaction, tree_id) + reservations_[tree_id].peer_usage,
-                                   {.byte_count = byte_count}, quota->limit);
-         });
+  return tree_ids != nullptr && std::ranges::any_of(TreeList(*tree_ids), lacks_room, make_tree_key);
 }
 
 Task<Result<GetReservationRequest::Reply>> QuotaEnforcer::get_reservation(const Identity& /*identity*/,
@@ -118,9 +162,9 @@ Task<Result<GetReservationRequest::Reply>> QuotaEnforcer::get_reservation(const 
     co_await with_timeout(kMaxPreparedChangeWait, tracker_.wait_for_prepared_changes());
   Transaction& transaction = shard_.get_leadership().begin_transaction();
   // A scan, unlike the cache, makes the reply wait for the commit of the counter.
-  const uint64_t id = to_integer(request.tree_id);
-  const Usage usage = ledger.scan_counters(transaction, {CounterKind::kTree, id}, 1)[id].usage;
-  Reservation& reservation = reservations_[request.tree_id];
+  const Usage usage =
+      ledger.scan_counters(transaction, get_counter_key(request.key), 1)[request.key.id].usage;
+  Reservation& reservation = reservations_[request.key];
   if (request.should_release)
     reservation.granted =
         get_time() < reservation.grant_time + kMinReservationTime ? reservation.required : Usage();
@@ -131,8 +175,8 @@ Task<Result<GetReservationRequest::Reply>> QuotaEnforcer::get_reservation(const 
   co_return reply;
 }
 
-Task<Result<GetReservationRequest::Reply>> QuotaEnforcer::poll_peers(InodeId tree_id, bool should_release) {
-  const GetReservationRequest request{tracker_.get_table().version, tree_id, should_release};
+Task<Result<GetReservationRequest::Reply>> QuotaEnforcer::poll_peers(QuotaKey key, bool should_release) {
+  const GetReservationRequest request{tracker_.get_table().version, key, should_release};
   RIDGE_CO_ASSIGN(const auto replies, co_await call_all_shards(shard_.get_connection(), request));
   GetReservationRequest::Reply sum{.is_usage_exact = true};
   for (uint32_t index = 0; index < replies.size(); ++index) {
@@ -146,28 +190,26 @@ Task<Result<GetReservationRequest::Reply>> QuotaEnforcer::poll_peers(InodeId tre
 }
 
 // Returns kBusy if the reservations of the other shards leave no room.
-Task<Status> QuotaEnforcer::reserve_growth(Quota quota, Usage growth, bool should_release) {
-  Reservation& reservation = reservations_[quota.tree_id];
-  const Usage usage = get_own_usage(*BackgroundTransaction(shard_.get_leadership()), quota.tree_id);
+Task<Status> QuotaEnforcer::reserve_growth(QuotaKey key, Usage limit, Usage growth, bool should_release) {
+  Reservation& reservation = reservations_[key];
+  const Usage usage = get_own_usage(*BackgroundTransaction(shard_.get_leadership()), key);
   // A create with contents demands a file and then bytes, and needs both when it is repeated.
   const Usage required =
       get_maximum(usage + growth, get_minimum(reservation.required, get_granted(reservation)));
   // All shards together take at most half of the free space in advance.
   const Usage used = (reservation.peer_usage + required).get_saturated_counts();
-  const Usage free_space = get_maximum(quota.limit, used) - used;
+  const Usage free_space = get_maximum(limit, used) - used;
   for (const auto member : kMembers)
     reservation.announced.*member =
         required.*member + free_space.*member / 2 / shard_.get_map().get_shard_count();
   const absl::Cleanup end_announcement = [&] { reservation.announced = {}; };
   const uint64_t table_version = tracker_.get_table().version;
   const TimePoint poll_time = get_time();
-  RIDGE_CO_ASSIGN(const GetReservationRequest::Reply peers,
-                  co_await poll_peers(quota.tree_id, should_release));
+  RIDGE_CO_ASSIGN(const GetReservationRequest::Reply peers, co_await poll_peers(key, should_release));
   reservation.peer_usage = peers.usage;
   if (should_release) reservation.poll_time = poll_time;
-  const Usage available =
-      get_maximum(quota.limit, peers.reservation) - peers.reservation.get_saturated_counts();
-  if (!is_within_bound(quota.limit, usage, growth, available))
+  const Usage available = get_maximum(limit, peers.reservation) - peers.reservation.get_saturated_counts();
+  if (!is_within_bound(limit, usage, growth, available))
     co_return make_error(ErrorCode::kBusy, "other shards have reserved the rest of the quota");
   reservation.granted = get_minimum(reservation.announced, available);
   reservation.required = get_minimum(required, available);
@@ -183,22 +225,22 @@ Task<Status> QuotaEnforcer::satisfy_demand(Demand demand) {
     co_return {};
   }
   const TimePoint start_time = get_time();
-  Reservation& reservation = reservations_[demand.tree_id];
+  Reservation& reservation = reservations_[demand.key];
   const Semaphore::Permit permit = co_await reservation.mutex.acquire();
   for (int poll_count = 0;; ++poll_count) {
-    const Quota* quota = tracker_.find_quota(demand.tree_id);
-    const Usage usage = get_own_usage(*BackgroundTransaction(shard_.get_leadership()), demand.tree_id);
-    if (quota == nullptr || is_within_bound(quota->limit, usage, demand.growth, get_granted(reservation)))
+    const Usage* limit = tracker_.find_limit(demand.key);
+    const Usage usage = get_own_usage(*BackgroundTransaction(shard_.get_leadership()), demand.key);
+    if (limit == nullptr || is_within_bound(*limit, usage, demand.growth, get_granted(reservation)))
       co_return {};
     if (reservation.poll_time >= start_time)
-      RIDGE_CO_TRY(check_limit(quota->limit, usage + reservation.peer_usage, demand.growth));
+      RIDGE_CO_TRY(check_limit(demand.key, *limit, usage + reservation.peer_usage, demand.growth));
     if (poll_count == 2) {
       // Shards that announce without a pause would refuse each other for ever.
       co_await sleep_for(
           get_random_duration(0s, shard_.get_map().get_shard_count() * (get_time() - reservation.poll_time)));
       co_return {};
     }
-    const Status status = co_await reserve_growth(*quota, demand.growth, poll_count > 0);
+    const Status status = co_await reserve_growth(demand.key, *limit, demand.growth, poll_count > 0);
     if (!status.has_error_code(ErrorCode::kBusy)) co_return status;
   }
 }

@@ -1,21 +1,23 @@
 #pragma once
 
+#include <map>
+
 #include "meta/quota/tree_tracker.h"
 
 namespace ridge {
 
 // Returns kQuotaExceeded if a member that grows would pass its limit.
-Status check_limit(Usage limit, Usage usage, Usage growth);
+Status check_limit(QuotaKey key, Usage limit, Usage usage, Usage growth);
 
-// Keeps each tree within its quota. A shard lets its part of a tree grow only within a reservation. To get
-// one, it first announces it and then reads those of the other shards. Of two shards that do so at once, at
-// least one sees the other, so the sum stays within the limit. Reservations are not stored.
+// Keeps each tree, user and group within its quota. A shard lets its part of one grow only within a
+// reservation. To get one, it first announces it and then reads those of the other shards. Of two shards that
+// do so at once, at least one sees the other, so the sum stays within the limit. Reservations are not stored.
 class QuotaEnforcer {
  public:
   // What a check needs before it can succeed: the trees of a directory, or else a reservation.
   struct Demand {
     InodeId directory_id{};
-    InodeId tree_id{};
+    QuotaKey key;
     Usage growth;
   };
 
@@ -27,9 +29,18 @@ class QuotaEnforcer {
   // kBusy and leaves a Demand. Shard awaits that, and then refuses the request or lets its sender repeat it.
   Status check_growth(Transaction& transaction, InodeId directory_id, Usage growth,
                       std::initializer_list<InodeId> source_directory_ids = {});
-  // The same for a file that is going to have `size`.
-  Status check_size(Transaction& transaction, const Inode& inode, uint64_t size);
-  // True if the last known usage of a tree above the file leaves no room for `byte_count`. It asks no shard.
+  // The same for the user and the group of `inode`, unless `source` has them too.
+  Status check_owner_growth(Transaction& transaction, const Inode& inode, Usage growth,
+                            const Inode* source = nullptr);
+  // Both, for the trees and the owners of `inode`.
+  Status check_inode_growth(Transaction& transaction, const Inode& inode, Usage growth,
+                            const Inode* source = nullptr);
+  // The same for a file that is going to have `mirrors`.
+  Status check_mirrors(Transaction& transaction, const Inode& inode, std::span<const Mirror> mirrors);
+  // The same for a file that is going to have `size`, with the bytes of `source` if that is set.
+  Status check_size(Transaction& transaction, const Inode& inode, uint64_t size,
+                    const Inode* source = nullptr);
+  // True if the last known usage of a quota of the file leaves no room for `byte_count`. It asks no shard.
   bool is_known_to_lack_room(Transaction& transaction, const Inode& inode, uint64_t byte_count);
   std::optional<Demand> take_demand() { return std::exchange(demand_, std::nullopt); }
   // Returns kQuotaExceeded only if the usage that the shards reported after the call leaves no room.
@@ -53,14 +64,15 @@ class QuotaEnforcer {
   };
 
   Result<TreeList> get_trees(Transaction& transaction, InodeId directory_id);
-  Usage get_own_usage(Transaction& transaction, InodeId tree_id);
+  Usage get_own_usage(Transaction& transaction, QuotaKey key);
+  Status check_reservation(Transaction& transaction, QuotaKey key, Usage growth);
   Usage get_granted(const Reservation& reservation) const;
-  Task<Result<GetReservationRequest::Reply>> poll_peers(InodeId tree_id, bool should_release);
-  Task<Status> reserve_growth(Quota quota, Usage growth, bool should_release);
+  Task<Result<GetReservationRequest::Reply>> poll_peers(QuotaKey key, bool should_release);
+  Task<Status> reserve_growth(QuotaKey key, Usage limit, Usage growth, bool should_release);
 
   Shard& shard_;
   TreeTracker tracker_{shard_};
-  absl::node_hash_map<InodeId, Reservation> reservations_;
+  std::map<QuotaKey, Reservation> reservations_;
   std::optional<Demand> demand_;
 };
 

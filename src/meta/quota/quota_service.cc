@@ -11,6 +11,20 @@ namespace {
 // A move out of a tree needs no other shard, so it must not wait long for one that has no leader.
 constexpr Duration kMoveAnnouncementTimeout = 2s;
 
+Status validate_owner(QuotaKey owner) {
+  if ((owner.kind == QuotaKind::kUser || owner.kind == QuotaKind::kGroup) && owner.id <= UINT32_MAX)
+    return {};
+  return make_error(ErrorCode::kInvalidArgument, "kind {} and id {} name no user or group", owner.kind,
+                    owner.id);
+}
+
+Usage merge_limits(const SetQuotaRequest& request, const Usage* old_limit) {
+  const Usage limit = old_limit != nullptr ? *old_limit : Usage();
+  return {.byte_count = request.byte_limit.value_or(limit.byte_count),
+          .file_count = request.file_limit.value_or(limit.file_count),
+          .stored_bytes = request.stored_byte_limit.value_or(limit.stored_bytes)};
+}
+
 }  // namespace
 
 QuotaService::QuotaService(Shard& shard) : shard_(shard) {
@@ -20,6 +34,7 @@ QuotaService::QuotaService(Shard& shard) : shard_(shard) {
 void QuotaService::add_handlers(RpcService& service) {
   service.add_handler(this, &QuotaService::set_quota);
   service.add_handler(this, &QuotaService::get_quota);
+  service.add_handler(this, &QuotaService::get_owner_quota);
   service.add_handler(this, &QuotaService::get_space_limits);
   service.add_handler(this, &QuotaService::list_quotas);
   service.add_handler(this, &QuotaService::list_owners);
@@ -76,7 +91,6 @@ Result<EmptyReply> QuotaService::apply_quota(Transaction& transaction, const Set
   // A move in progress has decided by the present table whether it changes any tree.
   RIDGE_TRY(shard_.get_intent_locks().check_inode(kDirectoryMoveLockId));
   const Quota* old_quota = tracker_.find_quota(request.tree_id);
-  const Usage old_limit = old_quota != nullptr ? old_quota->limit : Usage();
   QuotaTable table = tracker_.get_table();
   std::erase_if(table.quotas, [&](const Quota& quota) {
     return quota.tree_id == request.tree_id || std::ranges::binary_search(removed_tree_ids, quota.tree_id);
@@ -84,8 +98,7 @@ Result<EmptyReply> QuotaService::apply_quota(Transaction& transaction, const Set
   if (!request.should_remove) {
     if (table.quotas.size() >= kMaxQuotaCount)
       return make_error(ErrorCode::kTooLarge, "a cluster can have at most {} quotas", kMaxQuotaCount);
-    const Usage limit{request.byte_limit.value_or(old_limit.byte_count),
-                      request.file_limit.value_or(old_limit.file_count)};
+    const Usage limit = merge_limits(request, old_quota != nullptr ? &old_quota->limit : nullptr);
     table.quotas.insert(std::ranges::lower_bound(table.quotas, request.tree_id, {}, &Quota::tree_id),
                         {request.tree_id, limit});
   }
@@ -93,14 +106,32 @@ Result<EmptyReply> QuotaService::apply_quota(Transaction& transaction, const Set
   return EmptyReply();
 }
 
+Result<EmptyReply> QuotaService::apply_owner_quota(Transaction& transaction, const SetQuotaRequest& request) {
+  // A move in progress has announced the next version of the table.
+  RIDGE_TRY(shard_.get_intent_locks().check_inode(kDirectoryMoveLockId));
+  const QuotaKey owner = *request.owner;
+  QuotaTable table = tracker_.get_table();
+  std::vector<OwnerQuota>& quotas = table.owner_quotas;
+  std::erase_if(quotas, [&](const OwnerQuota& quota) { return quota.owner == owner; });
+  if (!request.should_remove) {
+    if (quotas.size() >= kMaxQuotaCount)
+      return make_error(ErrorCode::kTooLarge, "at most {} users and groups can have a quota", kMaxQuotaCount);
+    quotas.insert(std::ranges::lower_bound(quotas, owner, {}, &OwnerQuota::owner),
+                  {owner, merge_limits(request, tracker_.find_limit(owner))});
+  }
+  commit_table(transaction, std::move(table), /*changes_trees=*/false);
+  return EmptyReply();
+}
+
 Task<Result<EmptyReply>> QuotaService::set_quota(const Identity& identity, SetQuotaRequest request) {
   if (shard_.get_id() != kQuotaShard)
     co_return make_error(ErrorCode::kInvalidArgument, "only shard {} changes quotas", kQuotaShard);
   const AuditScope audit_scope(shard_, identity, request);
-  RIDGE_CO_TRY(co_await check_directory(request.tree_id));
+  RIDGE_CO_TRY(request.owner ? validate_owner(*request.owner) : co_await check_directory(request.tree_id));
   std::vector<InodeId> removed_tree_ids;
   if (tracker_.get_table().quotas.size() >= kMaxQuotaCount) removed_tree_ids = co_await list_removed_trees();
   const auto apply = [&](RequestContext& context) {
+    if (request.owner) return apply_owner_quota(context.transaction, request);
     return apply_quota(context.transaction, request, removed_tree_ids);
   };
   RIDGE_CO_TRY(co_await shard_.run_mutation<EmptyReply>(identity, request.header, InodeId{}, apply));
@@ -132,6 +163,23 @@ Task<Result<TreeReport>> QuotaService::get_quota(const Identity& identity, GetQu
   RIDGE_CO_TRY(co_await tracker_.refresh_table());
   RIDGE_CO_ASSIGN(const std::vector<TreeReport> reports, co_await describe_trees({request.tree_id}));
   co_return reports.front();
+}
+
+Task<Result<TreeReport>> QuotaService::get_owner_quota(const Identity& identity,
+                                                       GetOwnerQuotaRequest request) {
+  const QuotaKey owner = request.owner;
+  RIDGE_CO_TRY(validate_owner(owner));
+  const Caller caller = make_caller(identity, {});
+  if (!is_privileged(caller) && (owner.kind == QuotaKind::kUser ? owner.id != caller.credentials.user_id
+                                                                : !is_group_member(caller, owner.id))) {
+    co_return make_error(ErrorCode::kPermissionDenied, "the key of uid {} may not read the usage of {}",
+                         caller.credentials.user_id, format_owner(owner));
+  }
+  RIDGE_CO_TRY(co_await tracker_.refresh_table());
+  RIDGE_CO_ASSIGN(const std::vector<Usage> usages, co_await tracker_.collect_usage({}, owner));
+  const Usage* limit = tracker_.find_limit(owner);
+  co_return TreeReport{
+      {}, usages.front().get_saturated_counts(), limit != nullptr ? std::optional(*limit) : std::nullopt};
 }
 
 Task<Result<std::vector<TreeReport>>> QuotaService::describe_trees_once(std::vector<InodeId> tree_ids) {
@@ -174,19 +222,20 @@ Task<Result<ListQuotasRequest::Reply>> QuotaService::list_quotas(const Identity&
   std::vector<InodeId> tree_ids;
   std::ranges::transform(tracker_.get_table().quotas, std::back_inserter(tree_ids), &Quota::tree_id);
   RIDGE_CO_ASSIGN(std::vector<TreeReport> reports, co_await describe_trees(std::move(tree_ids)));
-  co_return ListQuotasRequest::Reply{std::move(reports)};
+  co_return ListQuotasRequest::Reply{std::move(reports), tracker_.get_table().owner_quotas};
 }
 
 Task<Result<ListOwnerUsageRequest::Reply>> QuotaService::list_owners(const Identity& /*identity*/,
                                                                      ListOwnerUsageRequest request) {
+  RIDGE_CO_TRY(validate_owner({request.kind}));
   RIDGE_CO_TRY(co_await tracker_.wait_until_exact());
   const auto counters = shard_.get_inodes().get_ledger().scan_counters(
-      shard_.get_leadership().begin_transaction(), {CounterKind::kOwner, request.first_user_id},
+      shard_.get_leadership().begin_transaction(), get_counter_key({request.kind, request.first_owner_id}),
       RIDGE_STEP_SIZE(4096));
   co_await shard_.get_leadership().commit_transaction();
   ListOwnerUsageRequest::Reply reply;
-  for (const auto& [user_id, counter] : counters)
-    reply.owners.push_back({static_cast<uint32_t>(user_id), counter.usage});
+  for (const auto& [owner_id, counter] : counters)
+    reply.owners.push_back({static_cast<uint32_t>(owner_id), counter.usage});
   co_return reply;
 }
 
@@ -195,7 +244,10 @@ Task<Result<QuotaTable>> QuotaService::get_table(const Identity& identity, GetQu
     RIDGE_TRY(shard_.get_intent_locks().check_inode(kQuotaTableLockId));
     auto table =
         load_record<QuotaTable>(context.transaction, make_key(KeyPrefix::kQuotaTable)).value_or(QuotaTable());
-    if (table.version <= request.known_version) table.quotas.clear();
+    if (table.version <= request.known_version) {
+      table.quotas.clear();
+      table.owner_quotas.clear();
+    }
     return table;
   };
   co_return co_await shard_.run_read<QuotaTable>(identity, {}, InodeId{}, read_table);
@@ -209,7 +261,10 @@ Task<Result<GetTreeUsageRequest::Reply>> QuotaService::get_tree_usage(const Iden
   for (const InodeId tree_id : request.tree_ids) {
     RIDGE_CO_ASSIGN(reply.usages.emplace_back(), co_await tracker_.measure_tree(tree_id));
   }
-  shard_.get_leadership().begin_transaction();
+  Transaction& transaction = shard_.get_leadership().begin_transaction();
+  if (request.owner)
+    reply.usages.push_back(
+        shard_.get_inodes().get_ledger().get_counter(transaction, get_counter_key(*request.owner)).usage);
   shard_.get_leadership().mark_transaction_as_write();
   co_await shard_.get_leadership().commit_transaction();
   co_return reply;
@@ -235,7 +290,7 @@ Task<Result<uint64_t>> QuotaService::check_directory_move(InodeId directory_id, 
   }
   RIDGE_CO_ASSIGN(const std::vector<TreeReport> reports, co_await describe_trees(std::move(tree_ids)));
   for (const TreeReport& tree : reports)
-    RIDGE_CO_TRY(check_limit(tree.limit.value_or(Usage()), tree.usage,
+    RIDGE_CO_TRY(check_limit({}, tree.limit.value_or(Usage()), tree.usage,
                              (*usage)->get_saturated_counts() + Usage{.file_count = 1}));
   co_return move_id;
 }

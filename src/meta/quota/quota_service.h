@@ -26,6 +26,7 @@ class QuotaService {
  private:
   Task<Result<EmptyReply>> set_quota(const Identity& identity, SetQuotaRequest request);
   Task<Result<TreeReport>> get_quota(const Identity& identity, GetQuotaRequest request);
+  Task<Result<TreeReport>> get_owner_quota(const Identity& identity, GetOwnerQuotaRequest request);
   Task<Result<GetSpaceLimitsRequest::Reply>> get_space_limits(const Identity& identity,
                                                               GetSpaceLimitsRequest request);
   Task<Result<ListQuotasRequest::Reply>> list_quotas(const Identity& identity, ListQuotasRequest request);
@@ -39,6 +40,7 @@ class QuotaService {
   Task<std::vector<InodeId>> list_removed_trees();
   Result<EmptyReply> apply_quota(Transaction& transaction, const SetQuotaRequest& request,
                                  std::span<const InodeId> removed_tree_ids);
+  Result<EmptyReply> apply_owner_quota(Transaction& transaction, const SetQuotaRequest& request);
   Task<Result<std::vector<TreeReport>>> describe_trees(std::vector<InodeId> tree_ids);
   // Concurrent calls for the same trees share one call of describe_trees() that began after them.
   Task<Result<std::vector<TreeReport>>> describe_trees_once(std::vector<InodeId> tree_ids);

@@ -116,6 +116,15 @@ const Quota* TreeTracker::find_quota(InodeId tree_id) const {
   return quota != table_.quotas.end() && quota->tree_id == tree_id ? &*quota : nullptr;
 }
 
+const Usage* TreeTracker::find_limit(QuotaKey key) const {
+  if (key.kind == QuotaKind::kTree) {
+    const Quota* quota = find_quota(InodeId{key.id});
+    return quota != nullptr ? &quota->limit : nullptr;
+  }
+  const auto quota = std::ranges::lower_bound(table_.owner_quotas, key, {}, &OwnerQuota::owner);
+  return quota != table_.owner_quotas.end() && quota->owner == key ? &quota->limit : nullptr;
+}
+
 void TreeTracker::put_table(Transaction& transaction, QuotaTable table) {
   transaction.put(make_key(KeyPrefix::kQuotaTable), encode(table));
   std::swap(table_, table);
@@ -289,11 +298,12 @@ Task<Result<Usage>> TreeTracker::measure_tree(InodeId tree_id) {
   co_return usage;
 }
 
-Task<Result<std::vector<Usage>>> TreeTracker::collect_usage(std::vector<InodeId> tree_ids) {
-  std::vector<Usage> usages(tree_ids.size());
+Task<Result<std::vector<Usage>>> TreeTracker::collect_usage(std::vector<InodeId> tree_ids,
+                                                            std::optional<QuotaKey> owner) {
+  std::vector<Usage> usages(tree_ids.size() + size_t{owner.has_value()});
   RIDGE_CO_ASSIGN(const auto replies,
                   co_await call_all_shards(shard_.get_connection(),
-                                           GetTreeUsageRequest{table_.version, std::move(tree_ids)}));
+                                           GetTreeUsageRequest{table_.version, std::move(tree_ids), owner}));
   for (const GetTreeUsageRequest::Reply& reply : replies)
     std::ranges::transform(usages, reply.usages, usages.begin(), std::plus());
   co_return usages;

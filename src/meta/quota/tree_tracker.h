@@ -12,6 +12,8 @@ class TreeTracker {
 
   const QuotaTable& get_table() const { return table_; }
   const Quota* find_quota(InodeId tree_id) const;
+  // Returns null if there is no such quota.
+  const Usage* find_limit(QuotaKey key) const;
   void put_table(Transaction& transaction, QuotaTable table);
   // Fetches the table from kQuotaShard, unless the copy has `version`.
   Task<Status> refresh_table(uint64_t version = UINT64_MAX);
@@ -34,7 +36,8 @@ class TreeTracker {
   // Returns this shard's part of any tree.
   Task<Result<Usage>> measure_tree(InodeId tree_id);
   // Returns the sums of all shards, as of get_table() or later.
-  Task<Result<std::vector<Usage>>> collect_usage(std::vector<InodeId> tree_ids);
+  Task<Result<std::vector<Usage>>> collect_usage(std::vector<InodeId> tree_ids,
+                                                 std::optional<QuotaKey> owner = std::nullopt);
 
  private:
   class AncestorReader;

@@ -58,8 +58,8 @@ Task<bool> UsageChecker::are_counters_right() {
     for (const Inode& inode : page.inodes) audit.add_charge(inode.id, get_charge(inode));
     audit.end_inode_id = page.end_id;
   }
-  for (const CounterKind kind :
-       {CounterKind::kDirectory, CounterKind::kNeedsOperator, CounterKind::kOwner, CounterKind::kTree}) {
+  for (const CounterKind kind : {CounterKind::kDirectory, CounterKind::kNeedsOperator, CounterKind::kGroup,
+                                 CounterKind::kOwner, CounterKind::kTree}) {
     for (audit.end_key = {kind, 0}; audit.end_key.second != UINT64_MAX; co_await yield_now()) {
       const auto counters =
           ledger.scan_counters(*BackgroundTransaction(shard_.get_leadership()), audit.end_key, kPageSize);

@@ -16,9 +16,10 @@ std::string make_counter_key(CounterKey key) { return make_key(KeyPrefix::kUsage
 uint64_t compute_weighted_sum(CounterKey key, Usage usage) {
   const TreeTotals& totals = usage.totals;
   uint64_t sum = 0;
-  for (size_t index = 0; const uint64_t value :
-                         {usage.byte_count, usage.file_count, usage.foreign_link_count, totals.file_count,
-                          totals.logical_bytes, totals.unprotected_file_count, totals.lost_file_count})
+  for (size_t index = 0;
+       const uint64_t value :
+       {usage.byte_count, usage.file_count, usage.stored_bytes, usage.foreign_link_count, totals.file_count,
+        totals.logical_bytes, totals.unprotected_file_count, totals.lost_file_count})
     sum += (absl::HashOf(key, index++) | 1) * value;
   return sum;
 }
@@ -29,6 +30,7 @@ void visit_counters(InodeId inode_id, const Charge& charge, Visitor visitor) {
   using enum CounterKind;
   visitor({kDirectory, to_integer(charge.directory_id)}, charge.usage);
   visitor({kOwner, charge.user_id}, charge.usage);
+  visitor({kGroup, charge.group_id}, charge.usage);
   for (const InodeId directory_id : charge.foreign_directory_ids)
     visitor({kDirectory, to_integer(directory_id)}, {.foreign_link_count = 1});
   if (charge.needs_operator) visitor({kNeedsOperator, to_integer(inode_id)}, {.file_count = 1});
@@ -42,14 +44,35 @@ TreeTotals get_tree_totals(const Inode& inode) {
   return {1, layout.size, !is_file_protected(layout), layout.chunk_counts.lost > 0};
 }
 
+Usage get_content_usage(std::span<const Mirror> mirrors, uint64_t byte_count) {
+  Usage usage{.byte_count = byte_count};
+  for (const Mirror& mirror : mirrors) {
+    const auto [data_unit_count, parity_unit_count] = mirror.geometry;
+    usage +=
+        {.stored_bytes = mirror.kind == MirrorKind::kData ? byte_count
+                                                          : byte_count * parity_unit_count / data_unit_count};
+  }
+  return usage;
+}
+
+CounterKey get_counter_key(QuotaKey key) {
+  using enum CounterKind;
+  return {key.kind == QuotaKind::kTree ? kTree : key.kind == QuotaKind::kUser ? kOwner : kGroup, key.id};
+}
+
 Charge get_charge(const Inode& inode) {
   const FileLayout& layout = inode.contents.layout;
-  if (inode.links.empty()) {
-    return {inode.former_directory_id,
-            inode.user_id,
-            {.byte_count = layout.size - std::min(layout.size, inode.size_at_unlink), .orphan_count = 1}};
+  const bool is_orphan = inode.links.empty();
+  const uint64_t byte_count = layout.size - (is_orphan ? std::min(layout.size, inode.size_at_unlink) : 0);
+  Charge charge{.directory_id = is_orphan ? inode.former_directory_id : inode.links.front().directory_id,
+                .user_id = inode.user_id,
+                .usage = get_content_usage(layout.mirrors, byte_count),
+                .group_id = inode.group_id};
+  if (is_orphan) {
+    charge.usage.orphan_count = 1;
+    return charge;
   }
-  Charge charge{inode.links.front().directory_id, inode.user_id, {layout.size, 1}};
+  charge.usage.file_count = 1;
   if (inode.type != FileType::kRegular) return charge;
   charge.usage.totals = get_tree_totals(inode);
   for (const Link& link : inode.links) {
@@ -92,7 +115,7 @@ void UsageLedger::set_resolved_tree_version(Transaction& transaction, uint64_t t
 bool UsageLedger::erase_counters(Transaction& transaction, size_t limit) {
   using enum CounterKind;
   bool has_erased = false;
-  for (const CounterKind kind : {kDirectory, kNeedsOperator, kOwner, kTree, kUnresolved}) {
+  for (const CounterKind kind : {kDirectory, kNeedsOperator, kGroup, kOwner, kTree, kUnresolved}) {
     for (const auto& [id, counter] : scan_counters(transaction, {kind, 0}, limit)) {
       transaction.erase(make_counter_key({kind, id}));
       counters_.erase({kind, id});

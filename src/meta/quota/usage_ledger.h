@@ -21,27 +21,33 @@ struct Charge {
   Usage usage;
   std::vector<InodeId> foreign_directory_ids;  // Of a regular file's names outside `directory_id`.
   bool needs_operator = false;                 // See CounterKind::kNeedsOperator.
+  uint32_t group_id = 0;
 
   bool operator==(const Charge&) const = default;
 };
 
 // All members are zero unless `inode` is a regular file with a name.
 TreeTotals get_tree_totals(const Inode& inode);
+// Returns what `byte_count` bytes count in a file with `mirrors`. K+P parity counts P/K of its source.
+Usage get_content_usage(std::span<const Mirror> mirrors, uint64_t byte_count);
 Charge get_charge(const Inode& inode);
 
 // A shard whose header has a lower value counts all of its inodes again.
-inline constexpr uint32_t kCounterVersion = 1;
+inline constexpr uint32_t kCounterVersion = 2;
 
 enum class CounterKind : uint8_t {
   kDirectory = 'd',
   // By inode id. Not zero for a named file that is lost, has a failed save or has no redundancy. Every other
   // unprotected file is in the resync queue.
   kNeedsOperator = 'f',
+  kGroup = 'g',
   kOwner = 'o',
   kTree = 't',
   kUnresolved = 'u',  // Not zero while the trees of a directory's counter are unknown.
 };
 using CounterKey = std::pair<CounterKind, uint64_t>;
+
+CounterKey get_counter_key(QuotaKey key);
 
 struct UsageCounter {
   Usage usage;

@@ -113,6 +113,8 @@ ridge_add_planted_bug_test(patch-on-stale-copy "stale read|two versions|wrong mi
 ridge_add_planted_bug_test(policy-change-not-merged "lost update")
 ridge_add_planted_bug_test(put-ignores-rename "a put overwrote a renamed file")
 ridge_add_planted_bug_test(quadratic-health-check "unbounded step")
+ridge_add_planted_bug_test(chown-ignores-quota "quota overshoot of")
+ridge_add_planted_bug_test(new-mirrors-ignore-quota "quota overshoot of gid")
 ridge_add_planted_bug_test(quota-ignores-reservations "quota overshoot")
 ridge_add_planted_bug_test(range-leases-lost-in-failover "write order" --fault isolate-leader)
 ridge_add_planted_bug_test(range-recall-answered-before-flush "write order")

@@ -87,6 +87,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
                              make_create_workload(),
                              make_deferred_create_workload(scenario),
                              make_quota_workload(scenario),
+                             make_owner_quota_workload(),
                              make_tree_workload(cluster),
                              make_overlap_workload(scenario),
                              make_strided_workload(scenario)};

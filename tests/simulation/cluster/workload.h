@@ -48,6 +48,7 @@ std::unique_ptr<Workload> make_create_workload();
 std::unique_ptr<Workload> make_deferred_create_workload(const Scenario& scenario);
 // Fills a tree with a quota, and moves files and directories between trees.
 std::unique_ptr<Workload> make_quota_workload(const Scenario& scenario);
+std::unique_ptr<Workload> make_owner_quota_workload();
 // Measures and removes trees with jobs, beside renames and cancellations.
 std::unique_ptr<Workload> make_tree_workload(SimulatedCluster& cluster);
 // Overlaps a put with a rename, two changes of a policy, and an open after O_TRUNC with mirror deletions.

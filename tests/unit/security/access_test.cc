@@ -310,6 +310,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                LeaseRangeRequest::kMethod,
                                                ReleaseRangesRequest::kMethod,
                                                GetQuotaRequest::kMethod,
+                                               GetOwnerQuotaRequest::kMethod,
                                                GetSpaceLimitsRequest::kMethod,
                                                ReportLoadRequest::kMethod,
                                                GetLoadRequest::kMethod,

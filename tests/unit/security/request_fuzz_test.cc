@@ -54,6 +54,7 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<CheckUsageRequest>,
                                 &RequestFuzzer::send_to_shard<SetQuotaRequest>,
                                 &RequestFuzzer::send_to_shard<GetQuotaRequest>,
+                                &RequestFuzzer::send_to_shard<GetOwnerQuotaRequest>,
                                 &RequestFuzzer::send_to_shard<GetSpaceLimitsRequest>,
                                 &RequestFuzzer::send_to_shard<ListQuotasRequest>,
                                 &RequestFuzzer::send_to_shard<ListOwnerUsageRequest>,

@@ -89,6 +89,11 @@ Status check_others_synchronized(const FileLayout& layout, MirrorId mirror_id) {
 }
 
 // A split is only checked.
+bool adds_mirror(const MirrorChange& change) {
+  using enum MirrorAction;
+  return change.action == kAddDataMirrors || change.action == kExtendToTotal || change.action == kAddParity;
+}
+
 Status apply_change(LayoutEditor& editor, const FileLayout& layout, const MirrorChange& change,
                     std::span<const MirrorId> unconfirmed_mirror_ids) {
   if (change.expected_mirrors && *change.expected_mirrors != get_mirror_set(layout) &&
@@ -248,8 +253,12 @@ Status MirrorService::check_split_quota(Transaction& transaction, const Inode& i
                                         const Inode& new_inode) {
   // A stale mirror has its own size. The layout editor refuses an unknown `mirror_id`.
   const Mirror* mirror = find_mirror(inode.contents.layout, mirror_id);
-  if (mirror == nullptr) return {};
-  return state_.shard.get_quotas().check_growth(transaction, get_parent_id(new_inode), {mirror->size, 1});
+  if (mirror == nullptr || mirror->kind != MirrorKind::kData) return {};
+  const Usage growth =
+      get_content_usage(make_split_layout(inode.contents.layout, mirror_id).mirrors, mirror->size) +
+      Usage{.file_count = 1};
+  RIDGE_TRY(state_.shard.get_quotas().check_growth(transaction, get_parent_id(new_inode), growth));
+  return state_.shard.get_quotas().check_owner_growth(transaction, inode, growth);
 }
 
 Status MirrorService::split_file(Transaction& transaction, Inode& inode, MirrorId mirror_id,
@@ -295,11 +304,13 @@ Result<ChangeMirrorsReply> MirrorService::decide_change(RequestContext& context,
   if (new_inode != nullptr) {
     RIDGE_TRY(split_file(context.transaction, inode, change.mirror_id, unconfirmed_mirror_ids, *new_inode));
     reply.new_inode_id = new_inode->id;
-  } else if (change.is_dry_run) {
+  } else if (change.is_dry_run || adds_mirror(change)) {
     ReadOnlyChunkStore store(state_, context.transaction, inode);
     LayoutEditor editor(layout, store, state_.map_tracker.update_map(context.transaction));
     RIDGE_TRY(apply_change(editor, layout, change, unconfirmed_mirror_ids));
-  } else {
+    RIDGE_TRY(state_.shard.get_quotas().check_mirrors(context.transaction, inode, layout.mirrors));
+  }
+  if (new_inode == nullptr && !change.is_dry_run) {
     FileEdit edit(state_, context.transaction, inode);
     RIDGE_TRY(apply_change(edit.get_editor(), inode.contents.layout, change, unconfirmed_mirror_ids));
     edit.finish_and_store();

@@ -44,10 +44,7 @@ Result<ReplaceContentsReply> ContentService::begin_replacement(RequestContext& c
     return make_error(ErrorCode::kBusy, "the health of staging file {} is not known yet", staging_inode.id);
   const FileLayout& layout = inode.contents.layout;
   const FileLayout& staging_layout = staging_inode.contents.layout;
-  RIDGE_TRY(state_.shard.get_quotas().check_growth(
-      transaction, get_parent_id(inode),
-      {.byte_count = staging_layout.size - std::min(staging_layout.size, layout.size)},
-      {get_parent_id(staging_inode)}));
+  RIDGE_TRY(state_.shard.get_quotas().check_size(transaction, inode, staging_layout.size, &staging_inode));
   const Status status = edit.get_editor().begin_replacement(staging_layout);
   state_.layout_holds.record_result(inode.id, context.session_id, staging_layout.size, status);
   RIDGE_TRY(status);
