@@ -129,6 +129,9 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [470](470-validated-paths.md) The last shard validates a path
 - [480](480-compound-open.md) One request opens a file and leases it
 - [485](485-lock-queue.md) Offer a lock to one waiter
+- [540](540-tree-jobs.md) `rm -r` as a job on the servers
+- [541](541-tree-totals.md) `ridge du`, and the memory of commands
+- [542](542-wait-for-a-directory.md) Waiting for a directory by its unprotected files
 
 ## The mount
 

@@ -1,15 +1,14 @@
 #pragma once
 
-#include <span>
+#include <absl/functional/function_ref.h>
 
-#include "client/namespace/namespace_client.h"
+#include "cluster/connection.h"
 
 namespace ridge {
 
-// Returns regular files below the directories `root_ids`, sorted. They include all that a walk which began at
-// `start_time` has missed, because they or their directories were renamed during it.
-Task<Result<std::vector<InodeId>>> list_moved_files(NamespaceClient& names, ClusterConnection& connection,
-                                                    Credentials credentials,
-                                                    std::span<const InodeId> root_ids, TimePoint start_time);
+// Succeeds only if a walk of `root_id` that began at `start_time` has missed no file because of a rename.
+// `is_listed` tells whether the walk has found a file. Returns kConflict if it may have missed one.
+Task<Status> check_moved_files(ClusterConnection& connection, InodeId root_id, TimePoint start_time,
+                               absl::FunctionRef<bool(InodeId)> is_listed);
 
 }  // namespace ridge

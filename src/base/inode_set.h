@@ -18,6 +18,10 @@ class InodeSet {
     bit = true;
     return true;
   }
+  bool has_id(InodeId inode_id) const {
+    const auto group = groups_.find(to_integer(inode_id) / kGroupSize);
+    return group != groups_.end() && group->second[to_integer(inode_id) % kGroupSize];
+  }
 
  private:
   static constexpr size_t kGroupSize = 128;

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/cluster_view.h"
-#include "admin/moved_files.h"
+#include "admin/tree_wait.h"
 #include "cli/mounted_files.h"
 
 namespace ridge {
@@ -15,17 +15,15 @@ class FileWait {
 
   Task<Status> run() {
     if (!batch_.has_session()) co_return co_await run_without_key();
-    ClusterMap map = *session_->get_connection().get_map();
+    map_ = session_->get_connection().get_map();
     RIDGE_CO_TRY(co_await batch_.visit_operands(std::bind_front(&FileWait::wait_for_operand, this)));
-    if (!batch_.is_stopping() && !batch_.get_report().has_failures())
-      RIDGE_CO_TRY(co_await wait_for_moved_files());
     // A server that stopped during the wait may hold files that had already passed.
     while (!batch_.is_stopping() && !batch_.get_report().has_failures()) {
       RIDGE_CO_ASSIGN(ClusterView view,
                       co_await fetch_cluster_view(session_->get_connection(), ProbeMode::kSkipStraggler));
-      if (has_same_readable_blobs(map, view.map)) break;
-      map = std::move(view.map);
-      co_await wait_for_inodes(protected_inode_ids_);
+      if (has_same_readable_blobs(*map_, view.map)) break;
+      map_ = std::make_shared<ClusterMap>(std::move(view.map));
+      co_await repeat_waits();
     }
     co_return {};
   }
@@ -34,27 +32,45 @@ class FileWait {
   Task<> wait_for_operand(Operand operand) {
     const std::optional<StoreEntry> entry = co_await batch_.resolve_operand(operand, SymlinkMode::kFollow);
     if (!entry) co_return;
-    if (entry->attributes.type == FileType::kDirectory) root_ids_.push_back(entry->attributes.inode_id);
-    co_await batch_.visit_tree(*entry, {.is_recursive = true},
-                               std::bind_front(&FileWait::wait_for_entry, this));
+    if (entry->attributes.type != FileType::kDirectory)
+      co_return co_await batch_.visit_tree(*entry, {}, std::bind_front(&FileWait::wait_for_entry, this));
+    co_await batch_.run_job(get_file_name(*entry), wait_for_new_directory(*entry));
   }
 
-  Task<Status> wait_for_moved_files() {
-    RIDGE_CO_ASSIGN(std::vector<InodeId> inode_ids,
-                    co_await list_moved_files(session_->get_namespace(), session_->get_connection(),
-                                              session_->get_credentials(), root_ids_, start_time_));
-    std::ranges::sort(protected_inode_ids_);
-    std::erase_if(inode_ids,
-                  [&](InodeId id) { return std::ranges::binary_search(protected_inode_ids_, id); });
-    co_await wait_for_inodes(inode_ids);
-    std::ranges::copy(inode_ids, std::back_inserter(protected_inode_ids_));
+  Task<Status> wait_for_new_directory(const StoreEntry& root) {
+    RIDGE_CO_TRY(co_await session_->get_namespace().get_inode(
+        session_->get_credentials(), root.attributes.inode_id, {.access = kReadAccess | kExecuteAccess}));
+    co_return co_await wait_for_directory(session_->get_file_admin(), directories_.emplace_back(root), true);
+  }
+
+  Task<Status> wait_for_directory(FileAdmin& admin, const StoreEntry& root, bool should_report) {
+    const Semaphore::Permit permit = co_await batch_.acquire_walk_permit();
+    const auto report_file = [&](const std::string& path, const Result<WaitOutcome>& outcome) {
+      should_report = false;
+      report_descendant(root, path, outcome);
+    };
+    RIDGE_CO_TRY(co_await wait_for_tree(
+        session_->get_namespace(), session_->get_connection(), admin,
+        {root.attributes.inode_id, session_->get_credentials(), map_, batch_.get_deadline(), report_file}));
+    if (should_report) batch_.get_report().add_success(get_file_name(root), "protected");
     co_return {};
   }
 
-  Task<> wait_for_inodes(std::span<const InodeId> inode_ids) {
+  void report_descendant(const StoreEntry& root, const std::string& path,
+                         const Result<WaitOutcome>& outcome) {
+    const StoreEntry file = get_descendant(root, path);
+    if (const Result<bool> result = check_outcome(outcome, file.text); !result)
+      batch_.get_report().add_failure(get_file_name(file), result.error());
+  }
+
+  Task<> repeat_waits() {
     FileAdmin admin(session_->get_client().get_shard_caller(), session_->get_credentials());
     TaskGroup tasks;
-    for (const InodeId inode_id : inode_ids) {
+    for (const StoreEntry& root : directories_) {
+      co_await tasks.join(FileBatch::kMaxConcurrentFileCount - 1);
+      tasks.spawn(batch_.run_job(get_file_name(root), wait_for_directory(admin, root, false)));
+    }
+    for (const InodeId inode_id : protected_inode_ids_) {
       co_await tasks.join(FileBatch::kMaxConcurrentFileCount - 1);
       tasks.spawn(repeat_wait(admin, inode_id));
     }
@@ -73,8 +89,8 @@ class FileWait {
     MountedFiles files(batch_);
     for (bool is_first_pass = true;; is_first_pass = false) {
       RIDGE_CO_TRY(co_await files.visit_entries(
-          {.is_recursive = true}, std::bind_front(&FileWait::wait_for_mounted_file, this, is_first_pass)));
-      co_await files.visit_roots(std::bind_front(&FileWait::wait_for_moved_mounted_files, this));
+          {Selection::Types::kFilesAndDirectories},
+          std::bind_front(&FileWait::wait_for_mounted_file, this, is_first_pass)));
       if (batch_.is_stopping() || batch_.get_report().has_failures()) co_return {};
       RIDGE_CO_ASSIGN(const bool should_repeat, co_await files.have_servers_changed());
       if (!should_repeat) co_return {};
@@ -85,20 +101,18 @@ class FileWait {
     return std::clamp<int64_t>((batch_.get_deadline() - get_time()) / 1ms, 0, UINT32_MAX);
   }
 
-  Task<Status> wait_for_moved_mounted_files(MountedFiles& files, const Operand& root) {
-    const std::string name =
-        fmt::format("{}{}.{}", kMovedFilesQueryPrefix, (get_time() - start_time_) / 1ms, get_timeout_ms());
-    const Result<WaitOutcome> outcome = co_await files.query<WaitOutcome>(root, name);
-    const Result<bool> result = check_outcome(outcome, "a renamed file in " + root.text);
-    if (!result) co_return add_context(result.error(), "a renamed file");
-    co_return {};
-  }
-
-  Task<Status> wait_for_mounted_file(bool should_report, MountedFiles& files, const Operand& file) {
-    const Result<WaitOutcome> outcome =
-        co_await files.query<WaitOutcome>(file, kWaitQueryPrefix + std::to_string(get_timeout_ms()));
-    RIDGE_CO_ASSIGN(const bool is_protected, check_outcome(outcome, file.text));
-    if (is_protected && should_report) batch_.get_report().add_success(get_file_name(file), "protected");
+  Task<Status> wait_for_mounted_file(bool should_report, MountedFiles& files, const Operand& operand) {
+    const Result<WaitReport> report =
+        co_await files.query<WaitReport>(operand, kWaitQueryPrefix + std::to_string(get_timeout_ms()));
+    if (report.has_error_code(ErrorCode::kStaleHandle)) co_return {};
+    RIDGE_CO_TRY(report);
+    const StoreEntry root{operand.store_path, operand.text};
+    for (const auto& [path, outcome, error] : report->unprotected_files)
+      report_descendant(root, path, error ? Result<WaitOutcome>(*error) : outcome);
+    if (report->omitted_file_count > 0)
+      co_return make_error(ErrorCode::kIo, "{} further files are not protected", report->omitted_file_count);
+    if (should_report && report->unprotected_files.empty())
+      batch_.get_report().add_success(get_file_name(root), "protected");
     co_return {};
   }
 
@@ -156,8 +170,9 @@ class FileWait {
 
   FileBatch& batch_;
   Session* const session_ = batch_.has_session() ? &batch_.get_session() : nullptr;
-  const TimePoint start_time_ = get_time();
-  std::vector<InodeId> root_ids_;  // The operands that are directories.
+  std::shared_ptr<const ClusterMap> map_;
+  // The operands.
+  std::deque<StoreEntry> directories_;
   std::vector<InodeId> protected_inode_ids_;
 };
 

@@ -26,7 +26,7 @@ class MirrorSplitter {
     ++pending_link_counts_[key];
     const Result<ChangeMirrorsReply> reply =
         co_await batch_.get_session().get_file_admin().change_mirrors(entry.attributes.inode_id, change);
-    if (reply && batch_.get_arguments().is_recursive) created_inode_ids_.insert(reply->new_inode_id);
+    if (reply && batch_.get_arguments().is_recursive) created_inode_ids_.insert_id(reply->new_inode_id);
     if (--pending_link_counts_[key] == 0) pending_link_counts_.erase(key);
     split_finished_.notify_all();
     if (!reply) co_return reply.error();
@@ -51,7 +51,7 @@ class MirrorSplitter {
     if (!entry.link.name.ends_with(suffix_)) co_return false;
     const LinkKey key{entry.link.directory_id, entry.link.name};
     while (pending_link_counts_.contains(key)) co_await split_finished_.wait();
-    co_return created_inode_ids_.contains(entry.attributes.inode_id);
+    co_return created_inode_ids_.has_id(entry.attributes.inode_id);
   }
 
   FileBatch& batch_;
@@ -59,7 +59,7 @@ class MirrorSplitter {
   std::string new_path_;
   std::string suffix_;
   absl::flat_hash_map<LinkKey, uint32_t> pending_link_counts_;
-  absl::flat_hash_set<InodeId> created_inode_ids_;
+  InodeSet created_inode_ids_;
   Condition split_finished_;
 };
 

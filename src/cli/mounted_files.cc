@@ -80,9 +80,9 @@ Task<Status> MountedFiles::visit_operand(Operand& operand) {
   };
   RIDGE_CO_ASSIGN(const file_type type, co_await threads_.run(get_type));
   const bool is_directory = type == file_type::directory || operand.directory_identity.has_value();
-  if (type != selected_type_ && !(is_directory && selection_.is_recursive))
-    co_return make_type_error(selection_, is_directory);
-  if (!is_directory || !selection_.is_recursive) co_return co_await visit_root(type, operand);
+  const bool is_tree = is_directory && (selection_.is_recursive || visits_whole_trees());
+  if (type != selected_type_ && !is_tree) co_return make_type_error(selection_, is_directory);
+  if (!is_tree) co_return co_await visit_root(type, operand);
   co_return co_await call_with_directory(operand, std::bind_front(&MountedFiles::visit_root, this, type));
 }
 
@@ -116,17 +116,8 @@ Task<Status> MountedFiles::visit_root(file_type type, const Operand& root) {
   co_return {};
 }
 
-Task<> MountedFiles::visit_roots(Visitor visitor) {
-  const auto action = std::bind_front(std::move(visitor), std::ref(*this));
-  for (Operand& root : operands_) {
-    if (batch_.get_report().has_failures()) co_return;
-    co_await batch_.run_job(get_file_name(root),
-                            root.directory_identity ? call_with_directory(root, action) : action(root));
-  }
-}
-
 Task<> MountedFiles::visit_tree(Operand root, file_type type) {
-  if (type == selected_type_) {
+  if (type == selected_type_ || visits_whole_trees()) {
     co_await visits_.join(kMaxConcurrentCallCount - 1);
     visits_.spawn(visit_entry(root));
   }

@@ -20,11 +20,9 @@ class MountedFiles {
 
   explicit MountedFiles(FileBatch& batch) : batch_(batch) {}
 
-  // Like FileBatch::visit_entries(), for regular files or for directories. A second call visits the same
-  // operands.
+  // Like FileBatch::visit_entries(). With kFilesAndDirectories it visits only the operands, and a directory
+  // may be renamed meanwhile. A second call visits the same operands.
   Task<Status> visit_entries(Selection selection, Visitor visitor);
-  // Visits the operands of visit_entries() themselves, until one fails.
-  Task<> visit_roots(Visitor visitor);
   // Probes the servers again. Returns true if a blob may have become unreadable since the last probe.
   Task<Result<bool>> have_servers_changed();
 
@@ -40,6 +38,7 @@ class MountedFiles {
     uint64_t change_count = 0;
   };
 
+  bool visits_whole_trees() const { return selection_.types == Selection::Types::kFilesAndDirectories; }
   Task<Status> visit_operand(Operand& operand);
   // Passes `operand` with Operand::descriptor_path to `action`.
   Task<Status> call_with_directory(Operand& operand, std::function<Task<Status>(const Operand&)> action);

@@ -5,8 +5,10 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
+#include "protocol/mirror_messages.h"
 
 namespace ridge {
 
@@ -18,11 +20,8 @@ inline constexpr char kQuotaQuery[] = "ridge.quota";
 // Probes the servers, for the later queries too. The uint64_t changes if some blob may have become
 // unreadable.
 inline constexpr char kProbeQuery[] = "ridge.probe";
-// WaitOutcome. The name continues with a timeout in milliseconds.
+// WaitReport, for a file or for all below a directory. The name continues with a timeout in milliseconds.
 inline constexpr char kWaitQueryPrefix[] = "ridge.wait.";
-// WaitOutcome for the files below a directory that a walk has missed because of renames. The name continues
-// with the time since the start of that walk, a dot and a timeout, both in milliseconds.
-inline constexpr char kMovedFilesQueryPrefix[] = "ridge.wait-moved.";
 // Text instead of a QueryReply: a line for each method that the mount has called on shards, with its id and
 // the number of calls.
 inline constexpr char kRequestCountsQuery[] = "ridge.requests";
@@ -32,6 +31,17 @@ inline constexpr char kLocationQuery[] = "system.ridge.location";
 struct DirectoryLocation {
   uint64_t cluster_id = 0;
   std::string store_path;  // Empty if the mount has a user key, which cannot ask for the path of an inode.
+};
+
+struct WaitReport {
+  struct File {
+    std::string path;  // Relative to the queried inode.
+    WaitOutcome outcome = WaitOutcome::kPending;
+    std::optional<Error> error;  // Instead of `outcome`.
+  };
+
+  std::vector<File> unprotected_files;
+  uint64_t omitted_file_count = 0;  // They do not fit an extended attribute. None of them is kPending.
 };
 
 template <typename Value>

@@ -4,14 +4,14 @@
 #include <absl/strings/strip.h>
 
 #include "admin/cluster_view.h"
-#include "admin/moved_files.h"
+#include "admin/tree_wait.h"
 #include "admin/usage.h"
 
 namespace ridge {
 namespace {
 
-// Allows for the time between a command's reading of its clock and the arrival of its query.
-constexpr Duration kMaxQueryDelay = 2s;
+// Leaves room in an extended attribute for one more path.
+constexpr size_t kMaxWaitReportBytes = kMaxXattrValueSize / 2;
 
 template <typename Value>
 std::string encode_reply(Result<Value> result) {
@@ -25,7 +25,6 @@ Task<Status> QueryService::answer_query(Credentials credentials, InodeId inode_i
                                         std::string& reply) {
   absl::string_view argument = name;
   uint32_t timeout_ms = 0;
-  uint32_t walk_time_ms = 0;
   if (name == kLayoutQuery) {
     reply = encode_reply(co_await describe_layout(credentials, inode_id));
   } else if (name == kQuotaQuery) {
@@ -35,12 +34,7 @@ Task<Status> QueryService::answer_query(Credentials credentials, InodeId inode_i
   } else if (name == kProbeQuery) {
     reply = encode_reply(co_await probe_servers());
   } else if (absl::ConsumePrefix(&argument, kWaitQueryPrefix) && absl::SimpleAtoi(argument, &timeout_ms)) {
-    reply = encode_reply(co_await wait_for_resync(credentials, inode_id, timeout_ms * 1ms));
-  } else if (absl::ConsumePrefix(&argument, kMovedFilesQueryPrefix) &&
-             absl::SimpleAtoi(argument.substr(0, argument.find('.')), &walk_time_ms) &&
-             absl::SimpleAtoi(argument.substr(argument.find('.') + 1), &timeout_ms)) {
-    reply = encode_reply(
-        co_await wait_for_moved_files(credentials, inode_id, walk_time_ms * 1ms, timeout_ms * 1ms));
+    reply = encode_reply(co_await wait_for_resync(credentials, inode_id, get_time() + timeout_ms * 1ms));
   } else {
     co_return make_error(ErrorCode::kNoAttribute, "there is no query {}", quote_name(name));
   }
@@ -60,10 +54,33 @@ Task<Result<LayoutReport>> QueryService::describe_layout(const Credentials& cred
   co_return co_await admin->describe_layout(inode_id);
 }
 
-Task<Result<WaitOutcome>> QueryService::wait_for_resync(const Credentials& credentials, InodeId inode_id,
-                                                        Duration timeout) {
+Task<Result<WaitReport>> QueryService::wait_for_resync(Credentials credentials, InodeId inode_id,
+                                                       TimePoint deadline) {
   RIDGE_CO_ASSIGN(const auto admin, co_await authorize_reader(credentials, inode_id));
-  co_return co_await admin->wait_for_resync(inode_id, get_time() + timeout);
+  const Result<WaitOutcome> file_outcome = co_await admin->wait_for_resync(inode_id, deadline);
+  WaitReport report;
+  size_t report_bytes = 0;
+  const auto add_file = [&](const std::string& path, const Result<WaitOutcome>& outcome) {
+    WaitReport::File file{path.substr(0, kMaxPathLength)};
+    if (outcome)
+      file.outcome = *outcome;
+    else
+      file.error = outcome.error();
+    report_bytes += sizeof(uint32_t) + encode(file).size();
+    if (report_bytes <= kMaxWaitReportBytes || (outcome && *outcome == WaitOutcome::kPending))
+      report.unprotected_files.push_back(std::move(file));
+    else
+      ++report.omitted_file_count;
+  };
+  if (file_outcome.has_error_code(ErrorCode::kIsDirectory)) {
+    credentials.is_prechecked = false;  // The kernel has checked only the directory itself.
+    RIDGE_CO_TRY(co_await wait_for_tree(client_.get_namespace(), client_.get_connection(), *admin,
+                                        {inode_id, std::move(credentials), probed_map_, deadline, add_file}));
+  } else {
+    RIDGE_CO_TRY(file_outcome);
+    if (*file_outcome != WaitOutcome::kProtected) add_file("", file_outcome);
+  }
+  co_return report;
 }
 
 Task<Result<DirectoryLocation>> QueryService::locate_directory(InodeId inode_id) {
@@ -74,30 +91,12 @@ Task<Result<DirectoryLocation>> QueryService::locate_directory(InodeId inode_id)
   co_return location;
 }
 
-Task<Result<WaitOutcome>> QueryService::wait_for_moved_files(const Credentials& credentials, InodeId root_id,
-                                                             Duration walk_time, Duration timeout) {
-  const TimePoint query_time = get_time();
-  NamespaceClient& names = client_.get_namespace();
-  RIDGE_CO_ASSIGN(const InodeReply root, co_await names.get_inode(credentials, root_id));
-  if (root.attributes.type != FileType::kDirectory) co_return WaitOutcome::kProtected;
-  RIDGE_CO_ASSIGN(const std::vector<InodeId> inode_ids,
-                  co_await list_moved_files(names, client_.get_connection(), credentials, {&root_id, 1},
-                                            query_time - walk_time - kMaxQueryDelay));
-  for (const InodeId inode_id : inode_ids) {
-    Result<WaitOutcome> outcome =
-        co_await wait_for_resync(credentials, inode_id, query_time + timeout - get_time());
-    if (outcome ? *outcome != WaitOutcome::kProtected : !outcome.has_error_code(ErrorCode::kStaleHandle))
-      co_return outcome;
-  }
-  co_return WaitOutcome::kProtected;
-}
-
 Task<Result<uint64_t>> QueryService::probe_servers() {
   const Semaphore::Permit permit = co_await probe_mutex_.acquire();
   RIDGE_CO_ASSIGN(ClusterView view,
                   co_await fetch_cluster_view(client_.get_connection(), ProbeMode::kSkipStraggler));
-  if (!has_same_readable_blobs(probed_map_, view.map)) ++change_count_;
-  probed_map_ = std::move(view.map);
+  if (!has_same_readable_blobs(*probed_map_, view.map)) ++change_count_;
+  probed_map_ = std::make_shared<ClusterMap>(std::move(view.map));
   admin_.reset();
   co_return change_count_;
 }

@@ -17,17 +17,14 @@ class QueryService {
  private:
   Task<Result<std::shared_ptr<FileAdmin>>> authorize_reader(const Credentials& credentials, InodeId inode_id);
   Task<Result<LayoutReport>> describe_layout(const Credentials& credentials, InodeId inode_id);
-  Task<Result<WaitOutcome>> wait_for_resync(const Credentials& credentials, InodeId inode_id,
-                                            Duration timeout);
-  Task<Result<WaitOutcome>> wait_for_moved_files(const Credentials& credentials, InodeId root_id,
-                                                 Duration walk_time, Duration timeout);
+  Task<Result<WaitReport>> wait_for_resync(Credentials credentials, InodeId inode_id, TimePoint deadline);
   Task<Result<uint64_t>> probe_servers();
   Task<Result<DirectoryLocation>> locate_directory(InodeId inode_id);
 
   Client& client_;
   // A probe replaces it, so that later queries do not use its older view of the servers.
   std::shared_ptr<FileAdmin> admin_;
-  ClusterMap probed_map_;
+  std::shared_ptr<const ClusterMap> probed_map_ = client_.get_connection().get_map();
   uint64_t change_count_ = 0;
   Semaphore probe_mutex_{1};
 };

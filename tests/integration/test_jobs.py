@@ -51,13 +51,21 @@ def test_job_waits_for_its_checkpoint_without_a_key(start_cluster: Callable[...,
     assert b"not yet protected" in result.stderr
     cluster.run("resync", "resume")
     rows = parse_json_lines(run_as_user("--json", "resync", "wait", "run").stdout)
-    assert sorted(row["path"] for row in rows) == ["/run/b.nc", "/run/step/a.nc"]
+    assert [(row["path"], row["result"]) for row in rows] == [("/run", "ok")]
+    assert all(cluster.get_layout(path)["fault_tolerance"] == 1 for path in ("/run/b.nc", "/run/step/a.nc"))
     layouts = parse_json_lines(run_as_user("--json", "layout", "run/b.nc").stdout)
     assert layouts == [cluster.get_layout("/run/b.nc")]
     assert parse_json_lines(run_as_user("--json", "quota", "get", "run").stdout)[0]["used_bytes"] == 200_000
     for command in (("layout",), ("resync", "wait")):
         assert b"lacks read permission" in run_as_user(*command, "private", exit_code=3).stderr
     run_as_user("resync", "wait", "missing", exit_code=3)
+    for name in ("single", "closed/single"):
+        cluster.run("mkdir", "-p", "ridge:/scratch/closed")
+        cluster.run("mirror", "create", "-N", 1, f"ridge:/scratch/{name}")
+        (root / "scratch" / name).write_bytes(b"x")
+    (root / "scratch/closed").chmod(0o700)
+    rows = parse_json_lines(run_as_user("--json", "resync", "wait", "scratch", exit_code=3).stdout)
+    assert sorted(row["path"] for row in rows) == ["/scratch/closed", "/scratch/single"]
     cluster.run_local("kill", "storage-0")
     run_as_user("resync", "wait", "run", "--timeout", "0.3s", exit_code=1)
 

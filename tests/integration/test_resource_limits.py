@@ -80,9 +80,10 @@ def test_wait_without_a_key_takes_more_directories_than_descriptors(shared_mount
     assert result.returncode == 0
 
 
-def test_wait_without_a_key_notices_that_a_closed_directory_was_replaced(shared_mounts, store_directory,
-                                                                         tmp_path):
-    paths = [shared_mounts[0] / store_directory[1:] / str(index) for index in range(100)]
+def test_wait_without_a_key_notices_that_a_closed_directory_was_replaced(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=3)
+    mount_point = cluster.mount()
+    paths = [mount_point / str(index) for index in range(100)]
     for path in paths:
         path.mkdir()
     (paths[-1] / "file").touch()
@@ -90,8 +91,9 @@ def test_wait_without_a_key_notices_that_a_closed_directory_was_replaced(shared_
     with subprocess.Popen(command, env=make_environment(tmp_path / "absent.toml"), stdin=subprocess.PIPE,
                           stdout=subprocess.PIPE, bufsize=0) as process:
         process.stdin.write("".join(f"{path}\n" for path in paths).encode())
-        assert b"/99/file" in process.stdout.readline()
+        assert b'/99"' in [process.stdout.readline() for _ in paths][-1]
         paths[-1].rename(paths[-1].with_name("previous"))
         paths[-1].mkdir()
+        cluster.run_local("kill", "storage-0")  # The command then waits for each directory again.
         assert b"another directory" in process.communicate()[0]
     assert process.returncode == 3

@@ -33,9 +33,10 @@ def test_resync_wait_notices_the_loss_of_a_file_that_has_passed(
     start_cluster: Callable[..., Cluster]
 ) -> None:
     cluster = start_cluster(storage_count=6)
-    cluster.write_file("/early", b"contents")
+    cluster.run("mkdir", "ridge:/early")
+    cluster.write_file("/early/file", b"contents")
     cluster.wait_for_resync()
-    servers = [mirror["servers"][0] for mirror in cluster.get_layout("/early")["mirrors"]]
+    servers = [mirror["servers"][0] for mirror in cluster.get_layout("/early/file")["mirrors"]]
     cluster.run("resync", "pause")
 
     def write_elsewhere() -> bool:
@@ -43,7 +44,7 @@ def test_resync_wait_notices_the_loss_of_a_file_that_has_passed(
         return cluster.get_layout("/late")["mirrors"][0]["servers"][0] not in servers
 
     wait_until(write_elsewhere, "the files share no server")
-    wait = cluster.spawn("resync", "wait", "-v", "ridge:/", stdout=subprocess.PIPE)
+    wait = cluster.spawn("resync", "wait", "-v", "ridge:/early", "ridge:/late", stdout=subprocess.PIPE)
     assert wait.stdout and b"early" in wait.stdout.readline()
     cluster.run_local("kill", *servers)
     cluster.run("server", "fail", *servers)

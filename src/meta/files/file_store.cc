@@ -12,6 +12,7 @@
 #include "meta/files/repair/health_scanner.h"
 #include "meta/files/repair/maintenance_repairer.h"
 #include "meta/files/repair/target_report.h"
+#include "meta/files/resync/unprotected_file_scanner.h"
 #include "meta/files/resync/wait_service.h"
 #include "meta/files/resync/writer_resync_service.h"
 #include "meta/files/writes/content_service.h"
@@ -47,6 +48,7 @@ class FileStore::Implementation {
   MirrorService mirror_service{*state, pass_runner};
   AdminService admin_service{*state, resyncer};
   WaitService wait_service{*state, scheduler};
+  UnprotectedFileScanner unprotected_file_scanner{*state};
   MoveLog move_log{state->shard};
   BackgroundRebalancer rebalancer{
       state->connection, state->shard.get_id() == kRebalancingShard ? state->options.rebalance_interval : 0s};
@@ -78,6 +80,7 @@ void FileStore::add_handlers(RpcService& service, InodeCreator& inode_creator) {
   implementation_->admin_service.add_handlers(service);
   implementation_->change_logger.add_handlers(service);
   implementation_->wait_service.add_handlers(service);
+  implementation_->unprotected_file_scanner.add_handlers(service);
   implementation_->move_log.add_handlers(service);
   service.add_handler(&implementation_->rebalancer, &BackgroundRebalancer::start_rebalancing);
 }

@@ -1,10 +1,10 @@
 """`resync wait DIRECTORY` while entries of that directory are renamed or removed."""
 
 import itertools
-import os
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from file_trees import write_files
@@ -81,9 +81,9 @@ def test_wait_without_a_key_keeps_the_directory_that_its_path_named(start_cluste
     last_name = [path.name for path in directory.iterdir() if path.stat().st_size > 0][-1]
     command = make_command("resync", "wait", directory, "--timeout", "10s")
     with subprocess.Popen(command, env=make_environment(tmp_path / "absent.toml")) as process:
-        # Each of the first 64 files has a thread.
-        wait_until(lambda: process.poll() is not None or len(os.listdir(f"/proc/{process.pid}/task")) > 64,
-                   "the wait has listed the directory")
+        links = Path(f"/proc/{process.pid}/fd")
+        wait_until(lambda: process.poll() is not None or directory in map(Path.resolve, links.iterdir()),
+                   "the wait has opened the directory")
         cluster.run("mv", f"ridge:/run/{last_name}", "ridge:/run/unprotected")
         cluster.run("mv", "ridge:/run", "ridge:/previous")
         cluster.run("mkdir", "ridge:/run")

@@ -6,8 +6,10 @@
 
 #include "admin/cluster_admin.h"
 #include "admin/file_admin.h"
+#include "admin/tree_wait.h"
 #include "client/namespace/path_resolution.h"
 #include "simulation/cluster/hooks.h"
+#include "support/result_value.h"
 
 namespace ridge {
 namespace {
@@ -23,6 +25,7 @@ class SafetyChecker {
     TaskGroup tasks;
     for (const std::string& path : paths_) tasks.spawn(collect_file_reports(path));
     tasks.spawn(collect_cluster_reports());
+    tasks.spawn(collect_tree_report());
     co_await tasks.join();
     co_await check_claims(std::exchange(readable_claims_, {}));
   }
@@ -42,6 +45,32 @@ class SafetyChecker {
     CO_ASSERT_ASSIGN(const LayoutReport report, co_await admin.describe_layout(inode.attributes.inode_id));
     if (report.is_protected || report.fault_tolerance > 0) protected_claims_[path].emplace_back("layout");
     if (!report.is_lost && report.unavailable_ranges.empty()) readable_claims_[path].emplace_back("layout");
+  }
+
+  Task<> collect_tree_report() {
+    CO_ASSERT_ASSIGN(const ClusterView view, co_await fetch_cluster_view(client_.get_connection()));
+    FileAdmin admin(client_.get_shard_caller(), {});
+    bool is_protected = true;
+    std::set<InodeId> nonredundant_ids;
+    std::vector<std::string> nonredundant_paths;
+    const auto add_file = [&](const std::string& path, const Result<WaitOutcome>& outcome) {
+      is_protected &= outcome && *outcome == WaitOutcome::kNotRedundant;
+      nonredundant_paths.push_back(path);
+    };
+    CO_ASSERT_OK(co_await wait_for_tree(
+        client_.get_namespace(), client_.get_connection(), admin,
+        {kRootInode, {}, std::make_shared<ClusterMap>(view.map), get_time() + kWaitTimeout, add_file}));
+    if (!is_protected) co_return;
+    // A file with hard links is reported under one name.
+    for (const std::string& path : nonredundant_paths) nonredundant_ids.insert(co_await find_inode_id(path));
+    for (const std::string& path : paths_) {
+      if (!nonredundant_ids.contains(co_await find_inode_id(path)))
+        protected_claims_[path].emplace_back("resync wait DIRECTORY");
+    }
+  }
+
+  Task<InodeId> find_inode_id(const std::string& path) {
+    co_return (co_await resolve_path(client_.get_namespace(), {}, path)).value().attributes.inode_id;
   }
 
   Task<> collect_cluster_reports() {

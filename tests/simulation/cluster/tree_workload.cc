@@ -1,8 +1,10 @@
-// A client builds a private tree, measures it and removes it with a job. Meanwhile it may move a directory
-// out of the tree, or cancel the job. What remains after either must never be removed.
+// A client builds a private tree, measures it, waits for it beside renames, and removes it with a job.
+// Meanwhile it may move a directory out of the tree, or cancel the job. What remains after either must never
+// be removed.
 
 #include <deque>
 
+#include "admin/tree_wait.h"
 #include "client/namespace/tree_jobs.h"
 #include "client/namespace/tree_walk.h"
 #include "meta/jobs/job_messages.h"
@@ -39,6 +41,7 @@ class TreeWorkload final : public Workload {
     TestTree& tree = trees_.emplace_back(Link{parent_id_, make_name()});
     Status status = co_await build_tree(client, tree);
     if (status) status = co_await check_totals(client, tree);
+    if (status && draw_boolean(0.6)) status = co_await check_wait(client, tree);
     if (status) status = co_await run_removal(client, tree);
     record_outcome("tree job", status);
   }
@@ -124,6 +127,59 @@ class TreeWorkload final : public Workload {
     EXPECT_EQ(totals.file_count, tree.totals.file_count) << "wrong totals";
     EXPECT_EQ(totals.logical_bytes, tree.totals.logical_bytes) << "wrong totals";
     co_return {};
+  }
+
+  Task<Status> rename_repeatedly(Client& client, std::vector<InodeId> directory_ids, Link link,
+                                 const bool& should_stop) {
+    while (!should_stop) {
+      const Link new_link{draw_element(directory_ids), make_name()};
+      RIDGE_CO_TRY(co_await client.get_namespace().rename({}, std::exchange(link, new_link), new_link));
+    }
+    co_return {};
+  }
+
+  // The tree gets one file with data. A wait must report it unless it has a second mirror in sync.
+  Task<Status> check_wait(Client& client, const TestTree& tree) {
+    NamespaceClient& names = client.get_namespace();
+    // A wait walks a new directory if the cluster has a few unprotected files.
+    std::vector<InodeId> directory_ids = draw_boolean(0.7) ? std::vector<InodeId>() : tree.directory_ids;
+    while (directory_ids.size() < 2) {
+      RIDGE_CO_ASSIGN(const InodeReply directory,
+                      co_await names.make_directory(
+                          {}, directory_ids.empty() ? tree.directory_ids.front() : directory_ids.front(),
+                          make_name(), 0755));
+      directory_ids.push_back(directory.attributes.inode_id);
+    }
+    const Link link{draw_element(directory_ids), make_name()};
+    RIDGE_CO_TRY(co_await client.set_attributes({}, link.directory_id, {.policy = Policy{1}}));
+    RIDGE_CO_ASSIGN(const Attributes file, co_await client.put_file({}, link, Bytes::copy_from("contents")));
+    FileAdmin admin(client.get_shard_caller(), {});
+    const bool has_mirror = draw_boolean(0.5);
+    if (has_mirror)
+      RIDGE_CO_TRY(co_await admin.change_mirrors(file.inode_id,
+                                                 {.action = MirrorAction::kAddDataMirrors, .count = 1}));
+    bool should_stop = draw_boolean(0.3);
+    std::optional<Status> rename_status;
+    TaskGroup tasks;
+    tasks.spawn(store_result(rename_repeatedly(client, directory_ids, link, should_stop), rename_status));
+    bool is_reported = false;
+    const Status status = co_await wait_for_tree(
+        names, client.get_connection(), admin,
+        {directory_ids.front(),
+         {},
+         client.get_connection().get_map(),
+         get_time() + 500ms,
+         [&](const std::string& /*path*/, const Result<WaitOutcome>& /*outcome*/) { is_reported = true; }});
+    should_stop = true;
+    Result<LayoutReport> report = LayoutReport();
+    if (status && !is_reported) report = co_await admin.describe_layout(file.inode_id);
+    co_await tasks.join();
+    RIDGE_CO_TRY(status);
+    RIDGE_CO_TRY(report);
+    increment_counter("check: wait for a tree");
+    EXPECT_TRUE(is_reported || (has_mirror && !has_stale_mirror(report->layout)))
+        << "unsafe answer of a wait for the tree " << tree.link.name;
+    co_return *rename_status;
   }
 
   static Task<> keep_entry(TestTree& tree, const TreeEntry& found) {

@@ -14,6 +14,7 @@
 #include "protocol/shard_admin_messages.h"
 #include "protocol/space_messages.h"
 #include "protocol/tree_job_messages.h"
+#include "protocol/tree_wait_messages.h"
 #include "protocol/write_set_messages.h"
 #include "protocol/writer_resync_messages.h"
 #include "replica/export_messages.h"
@@ -303,6 +304,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                StartTreeJobRequest::kMethod,
                                                PollTreeJobRequest::kMethod,
                                                GetTreeTotalsRequest::kMethod,
+                                               ListUnprotectedFilesRequest::kMethod,
                                                GetShardStatusRequest::kMethod,
                                                WaitForShardRequest::kMethod,
                                                CountExposedFilesRequest::kMethod,

@@ -20,6 +20,7 @@
 #include "protocol/shard_admin_messages.h"
 #include "protocol/storage_messages.h"
 #include "protocol/tree_job_messages.h"
+#include "protocol/tree_wait_messages.h"
 #include "simulation/cluster/random.h"
 #include "support/seeds.h"
 #include "support/simulated_cluster.h"
@@ -103,6 +104,7 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<StartTreeJobRequest>,
                                 &RequestFuzzer::send_to_shard<PollTreeJobRequest>,
                                 &RequestFuzzer::send_to_shard<GetTreeTotalsRequest>,
+                                &RequestFuzzer::send_to_shard<ListUnprotectedFilesRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForInvalidationRequest>,
                                 &RequestFuzzer::send_to_shard<LeaseRangeRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForShardRequest>,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "cluster/target_states.h"
 
 namespace ridge {
 namespace {
@@ -29,7 +30,7 @@ MapTracker::MapTracker(Transaction& transaction, ClusterConnection& connection, 
 
 void MapTracker::store_record(Transaction& transaction) {
   transaction.put(make_key(FileKey::kTargetMarks), encode(record_));
-  update_unchecked_count();
+  update_unchecked_targets();
   changed_.notify_all();
 }
 
@@ -50,6 +51,7 @@ bool MapTracker::update_mark(TargetMark& mark, const TargetInfo& target) const {
 void MapTracker::adopt_map(Transaction& transaction) {
   const std::shared_ptr<const ClusterMap> old_map = std::exchange(map_, connection_.get_map());
   if (old_map != nullptr && !has_same_placement(*old_map, *map_)) ++placement_version_;
+  has_down_target_ = ridge::has_down_target(*map_);
   bool is_changed = map_->targets.size() > record_.marks.size();
   for (size_t index = 0; index < map_->targets.size(); ++index) {
     const TargetInfo& target = map_->targets[index];
@@ -65,7 +67,7 @@ void MapTracker::adopt_map(Transaction& transaction) {
         !is_target_usable(target) || (mark.refuses_blobs && map_->epoch < record_.map_epoch);
     is_changed |= std::exchange(mark.refuses_blobs, refuses_blobs) != refuses_blobs;
   }
-  update_unchecked_count();
+  update_unchecked_targets();
   changed_.notify_all();
   if (!is_changed) return;
   record_.map_epoch = get_required_epoch();
@@ -108,12 +110,12 @@ bool MapTracker::can_verify(size_t target_index) const {
          target_index < map_->targets.size() && map_->targets[target_index].state == TargetState::kUp;
 }
 
-void MapTracker::update_unchecked_count() {
-  uint64_t count = 0;
-  for (size_t index = 0; index < record_.marks.size(); ++index) {
-    count += record_.marks[index].is_in_pass || record_.marks[index].needs_recheck || can_verify(index);
+void MapTracker::update_unchecked_targets() {
+  unchecked_target_ids_.clear();
+  for (uint32_t index = 0; index < record_.marks.size(); ++index) {
+    if (record_.marks[index].is_in_pass || record_.marks[index].needs_recheck || can_verify(index))
+      unchecked_target_ids_.insert(TargetId{index + 1});
   }
-  unchecked_target_count_ = count;
 }
 
 bool MapTracker::is_unverified(TargetId target_id) const {

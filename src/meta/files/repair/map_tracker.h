@@ -51,8 +51,11 @@ class MapTracker {
   // The same, before the tracker is constructed.
   static void schedule_full_verification(Transaction& transaction);
 
-  // Counts the targets that are in the present pass, or ready for the next.
-  uint64_t count_unchecked_targets() const { return unchecked_target_count_; }
+  // The targets that are in the present pass, or ready for the next. They include each unverified one that is
+  // up.
+  const TargetSet& get_unchecked_targets() const { return unchecked_target_ids_; }
+  uint64_t count_unchecked_targets() const { return unchecked_target_ids_.size(); }
+  bool has_down_target() const { return has_down_target_; }
   // Returns false if targets are still unchecked at `deadline`.
   Task<bool> wait_for_passes(TimePoint deadline);
   // True if the target may lack blobs that no chunk marks as missing yet.
@@ -87,7 +90,7 @@ class MapTracker {
   void adopt_map(Transaction& transaction);
   bool update_mark(TargetMark& mark, const TargetInfo& target) const;
   bool can_verify(size_t target_index) const;
-  void update_unchecked_count();
+  void update_unchecked_targets();
   void store_record(Transaction& transaction);
 
   ClusterConnection& connection_;
@@ -95,7 +98,8 @@ class MapTracker {
   Record record_;
   std::shared_ptr<const ClusterMap> map_;
   uint64_t placement_version_ = 0;
-  uint64_t unchecked_target_count_ = 0;
+  TargetSet unchecked_target_ids_;
+  bool has_down_target_ = false;
   Condition changed_;
 };
 

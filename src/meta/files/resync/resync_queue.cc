@@ -97,6 +97,37 @@ std::optional<InodeId> ResyncQueue::find_next_file(Transaction& transaction, Que
   return inode_id;
 }
 
+std::vector<InodeId> ResyncQueue::scan_all_sections(Transaction& transaction, uint64_t& position,
+                                                    size_t limit) const {
+  // The longest section limits the range first, so that the scans of the others cross few erased keys.
+  std::vector<std::pair<uint64_t, QueueSection>> sections;
+  for (uint8_t index = 0; const uint64_t length : get_lengths())
+    sections.emplace_back(length, QueueSection{index++});
+  std::ranges::sort(sections, std::greater());
+  const uint64_t first_position = std::exchange(position, UINT64_MAX);
+  std::vector<std::pair<uint64_t, InodeId>> entries;
+  for (const auto& [length, section] : sections) {
+    if (length == 0) break;
+    const size_t end_size = entries.size() + limit;
+    transaction.scan(make_entry_key({section, first_position}), make_entry_key({section, position}),
+                     [&](std::string_view key, std::string_view value) {
+                       key.remove_prefix(sizeof(FileKey) + sizeof(QueueSection));
+                       const auto entry_position = take_key_component<uint64_t>(key);
+                       if (entries.size() == end_size) {
+                         position = entry_position;
+                         return false;
+                       }
+                       entries.emplace_back(entry_position, take_key_component<InodeId>(value));
+                       return true;
+                     });
+  }
+  std::vector<InodeId> inode_ids;
+  for (const auto& [entry_position, inode_id] : entries) {
+    if (entry_position < position) inode_ids.push_back(inode_id);
+  }
+  return inode_ids;
+}
+
 std::optional<InodeId> ResyncQueue::pop(Leadership& leadership, QueueSection section) {
   std::deque<InodeId>& buffer = readers_[to_integer(section)].buffer;
   if (buffer.empty() && has_unread(section)) fill_buffer(leadership, section);

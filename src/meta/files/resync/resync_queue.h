@@ -19,6 +19,12 @@ inline constexpr std::array kParkedSections = {QueueSection::kRetrying, QueueSec
 constexpr bool is_parked(QueueSection section) { return section >= QueueSection::kRetrying; }
 inline bool is_parked(const std::optional<QueueEntry>& entry) { return entry && is_parked(entry->section); }
 
+// True if resync may still have work for what was saved before the timestamp `barrier`.
+inline bool is_pending_at(const InodeContents& contents, uint64_t barrier) {
+  return contents.queue_entry &&
+         (contents.queue_entry->pending_since <= barrier || contents.layout.chunk_counts.degraded > 0);
+}
+
 // The durable list of the files that need background work. Each section is read by a cursor, so a scan never
 // crosses the erased keys behind it, and is not scanned at all while its reader keeps up.
 class ResyncQueue {
@@ -39,6 +45,9 @@ class ResyncQueue {
   // Returns the first file of `section` at or after `position`, and advances `position` past it.
   static std::optional<InodeId> find_next_file(Transaction& transaction, QueueSection section,
                                                uint64_t& position);
+  // Returns the files of all sections from `position` on, at most `limit` of each, and advances `position`
+  // past them, or to UINT64_MAX at the end. A file only moves to higher positions, so a scan misses none.
+  std::vector<InodeId> scan_all_sections(Transaction& transaction, uint64_t& position, size_t limit) const;
 
   // Returns the next file behind the section's cursor. The file may have left the section since.
   std::optional<InodeId> pop(Leadership& leadership, QueueSection section);

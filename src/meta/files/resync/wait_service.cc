@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "base/simulation_hooks.h"
-#include "cluster/target_states.h"
 #include "layout/health.h"
 #include "meta/change_log/change_logger.h"
 #include "meta/files/repair/blob_checker.h"
@@ -201,9 +200,9 @@ Task<Result<WaitForFileReply>> WaitService::wait_for_file(const Identity& identi
     RIDGE_ASSIGN(const Inode inode,
                  state_.shard.get_inodes().load_file(context.transaction, request.inode_id));
     MapTracker& tracker = state_.map_tracker;
-    are_flags_complete = !has_down_target(tracker.update_map(context.transaction)) &&
-                         request.unreachable_target_ids.empty() && tracker.count_unchecked_targets() == 0 &&
-                         !tracker.has_unverified_up_target();
+    tracker.update_map(context.transaction);
+    are_flags_complete = !tracker.has_down_target() && request.unreachable_target_ids.empty() &&
+                         tracker.count_unchecked_targets() == 0;
     const FileLayout& layout = inode.contents.layout;
     const std::optional<QueueEntry>& entry = inode.contents.queue_entry;
     WaitForFileReply reply{.barrier = barrier};
@@ -212,7 +211,7 @@ Task<Result<WaitForFileReply>> WaitService::wait_for_file(const Identity& identi
       if (tracker.count_unchecked_targets() == 0) reply.outcome = WaitOutcome::kLost;
     } else if (layout.failed_save != FailedSave::kNone) {
       reply.outcome = WaitOutcome::kFailedSave;
-    } else if (!entry || (entry->pending_since > barrier && layout.chunk_counts.degraded == 0)) {
+    } else if (!is_pending_at(inode.contents, barrier)) {
       const bool is_redundant = has_redundancy(layout) || layout.chunk_counts.total == 0;
       reply.outcome = is_redundant ? WaitOutcome::kProtected : WaitOutcome::kNotRedundant;
     } else if (entry->section == QueueSection::kUnplaceable && has_seen_job &&

@@ -1,0 +1,18 @@
+#pragma once
+
+// Decides from their ancestors which files are in a directory tree.
+
+#include "meta/shard.h"
+#include "protocol/tree_wait_messages.h"
+
+namespace ridge {
+
+// Returns those of the shard's inodes that have a name below `root_id`. Concurrent renames do not hide a file
+// that stays in the tree. The reads of this shard may be uncommitted.
+Task<Result<std::vector<TreeFile>>> locate_tree_files(Shard& shard, const Caller& caller, InodeId root_id,
+                                                      std::vector<InodeId> inode_ids);
+
+Task<Result<GetNamedInodeRequest::Reply>> handle_get_named_inode(Shard& shard, const Identity& identity,
+                                                                 GetNamedInodeRequest request);
+
+}  // namespace ridge

@@ -1,0 +1,113 @@
+#include "admin/tree_wait.h"
+
+#include <map>
+
+#include "admin/moved_files.h"
+#include "simulation/files/file_cluster.h"
+
+namespace ridge {
+namespace {
+
+class DirectoryWait : public FileCluster {
+ protected:
+  using Outcomes = std::map<std::string, WaitOutcome>;
+
+  Task<> create_tree() {
+    co_await start_cluster();
+    tree_id =
+        (co_await client->get_namespace().make_directory({}, kRootInode, "tree", 0755))->attributes.inode_id;
+    EXPECT_OK(co_await client->get_namespace().make_directory({}, tree_id, "directory", 0711));
+  }
+
+  // Returns the files that are not protected.
+  Task<Outcomes> wait_for_directory(Client& caller, Duration timeout = 5s) {
+    Outcomes outcomes;
+    const auto add_outcome = [&](const std::string& path, const Result<WaitOutcome>& outcome) {
+      outcomes[path] = outcome.value();
+    };
+    FileAdmin caller_admin(caller.get_shard_caller(), {});
+    EXPECT_OK(
+        co_await wait_for_tree(caller.get_namespace(), caller.get_connection(), caller_admin,
+                               {tree_id, {}, get_connection().get_map(), get_time() + timeout, add_outcome}));
+    co_return outcomes;
+  }
+
+  uint64_t count_requests(MethodId method) {
+    const auto& counts = client->get_shard_caller().get_request_counts();
+    return counts.contains(method) ? counts.at(method) : 0;
+  }
+
+  InodeId tree_id{};
+};
+
+SIMULATION_TEST_F(DirectoryWait, VisitsOnlyTheUnprotectedFilesOfTheTree) {
+  co_await create_tree();
+  co_await put_files(50, 10, kTwoMirrors, "tree/file");
+  CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  co_await set_paused(true);
+  co_await put_file("stale", 10, kTwoMirrors);
+  const TestFile single_file = co_await put_file("single", 10, kOneMirror);
+  EXPECT_EQ(co_await wait_for_directory(*client), Outcomes());
+  EXPECT_EQ(count_requests(WaitForFileRequest::kMethod) + count_requests(ReadDirectoryRequest::kMethod), 0);
+
+  CO_ASSERT_OK(co_await client->get_namespace().link({}, single_file.id, tree_id, "link"));
+  co_await put_file("tree/directory/stale", 10, kTwoMirrors);
+  EXPECT_EQ(co_await wait_for_directory(*client),
+            (Outcomes{{"link", WaitOutcome::kNotRedundant}, {"directory/stale", WaitOutcome::kPending}}));
+  const auto user = co_await connect_client({.role = Role::kUser, .user_id = 1001});
+  EXPECT_EQ(co_await wait_for_directory(*user),
+            (Outcomes{{"link", WaitOutcome::kNotRedundant}, {"directory", WaitOutcome::kPending}}));
+
+  co_await set_paused(false);
+  CO_ASSERT_OK(co_await add_mirror(single_file));
+  EXPECT_EQ(co_await wait_for_directory(*client, 5min), Outcomes());
+  EXPECT_EQ(co_await get_states(single_file), "in-sync in-sync");
+  co_await expect_clean_check();
+}
+
+SIMULATION_TEST_F(DirectoryWait, WalksASmallTreeBesideManyUnprotectedFiles) {
+  co_await create_tree();
+  co_await put_files(1100, 10, kOneMirror);
+  co_await put_file("tree/directory/single", 10, kOneMirror);
+  co_await put_protected_file("tree/mirrored", 10, kTwoMirrors);
+  const Outcomes expected_outcomes{{"directory/single", WaitOutcome::kNotRedundant}};
+  EXPECT_EQ(co_await wait_for_directory(*client), expected_outcomes);
+  EXPECT_EQ(count_requests(WaitForFileRequest::kMethod), 2);
+
+  // The walk of this user fails at the directory, so it scans the shards.
+  const auto user = co_await connect_client({.role = Role::kUser, .user_id = 1001});
+  EXPECT_EQ(co_await wait_for_directory(*user), (Outcomes{{"directory", WaitOutcome::kNotRedundant}}));
+}
+
+SIMULATION_TEST_F(DirectoryWait, WalkIsRejectedAfterARenameInItsTreeOrAFailover) {
+  co_await create_tree();
+  const InodeId file_id = (co_await put_file("tree/file", 10, kTwoMirrors)).id;
+  co_await put_file("outside", 10, kTwoMirrors);
+  TimePoint start_time = get_time();
+  InodeId listed_id{};
+  const auto is_listed = [&](InodeId inode_id) { return inode_id == listed_id; };
+  const auto check_walk = [&] { return check_moved_files(get_connection(), tree_id, start_time, is_listed); };
+  NamespaceClient& names = client->get_namespace();
+  CO_ASSERT_OK(co_await names.rename({}, {kRootInode, "outside"}, {kRootInode, "new-outside"}));
+  EXPECT_OK(co_await check_walk());
+  CO_ASSERT_OK(co_await names.rename({}, {tree_id, "file"}, {tree_id, "new-file"}));
+  EXPECT_ERROR(co_await check_walk(), ErrorCode::kConflict);
+  listed_id = file_id;
+  EXPECT_OK(co_await check_walk());
+
+  const auto user = co_await connect_client({.role = Role::kUser, .user_id = 1001});
+  CO_ASSERT_OK(co_await names.set_attributes({}, tree_id, {.mode = 0700}));
+  EXPECT_ERROR(co_await check_moved_files(user->get_connection(), tree_id, start_time, is_listed),
+               ErrorCode::kPermissionDenied);
+
+  co_await restart_leader(get_shard_id(file_id));
+  EXPECT_ERROR(co_await check_walk(), ErrorCode::kConflict);
+  co_await sleep_for(10s);
+  start_time = get_time();
+  EXPECT_OK(co_await check_walk());
+  CO_ASSERT_OK(co_await names.rename({}, {tree_id, "directory"}, {tree_id, "new-directory"}));
+  EXPECT_ERROR(co_await check_walk(), ErrorCode::kConflict);
+}
+
+}  // namespace
+}  // namespace ridge
