@@ -1,5 +1,6 @@
 """POSIX ACLs behave as on a local file system, and archive copies keep them."""
 
+import contextlib
 import errno
 import os
 import random
@@ -11,8 +12,9 @@ import pytest
 from acl_support import (ACCESS_ACL, DEFAULT_ACL, create_archive_tree, describe_archive_tree, draw_acl,
                          encode_acl, read_xattrs, set_acl)
 from harness import make_command
-from mount_support import PYTHON, expect_error, requires_root, run_program
+from mount_support import KERNEL_VERSION, PYTHON, expect_error, requires_root, run_program, start_python
 from test_mount_compound_open import FILE_COUNT, count_requests
+from test_mount_users import USER_ID, run_with_user_mount
 
 pytestmark = requires_root
 
@@ -103,6 +105,44 @@ def test_change_of_an_ancestors_acl_applies_at_once(directories, mount_index):
         set_acl(directories[1 - mount_index] / "top", f"u::7,u:1001:{access},g::5,m::5,o::5")
         output = run_as(1001, "sh", "-c", script, cwd=directories[mount_index]).split()
         assert [status == b"0" for status in output] == [bool(access & 1)] * 2
+
+
+@pytest.mark.parametrize("mount_index", [0, 1])
+def test_concurrent_checks_do_not_bring_back_an_earlier_acl(directories, mount_index):
+    prefix = "import os, sys\nos.chdir(sys.argv[1]); os.setgid(1001); os.setuid(1001)\n"
+    with contextlib.ExitStack() as stack:
+        *_, checker = (stack.enter_context(start_python(prefix + script, directories[mount_index]))
+                       for script in ["while True: os.access('.', os.R_OK)"] * 2
+                       + ["for _ in sys.stdin: print(int(os.access('.', os.R_OK)))"])
+        for index in range(100):
+            set_acl(directories[1 - mount_index], f"u::7,u:1001:{1 + 4 * (index % 2)},g::5,m::5,o::5")
+            print(file=checker.stdin, flush=True)
+            assert int(checker.stdout.readline()) == index % 2
+
+
+MAPPING_SCRIPT = f"""
+import mmap, os, sys
+os.setgid({USER_ID}); os.setuid({USER_ID})
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 3, prot=mmap.PROT_READ)
+for _ in sys.stdin:
+    print(mapping[:].decode())
+"""
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
+def test_users_mount_updates_a_mapping_that_an_acl_allowed():
+    def check_mount(_, user_mount, root_mount):
+        (root_mount / "file").write_text("old")
+        set_acl(root_mount / "file", f"u::6,u:{USER_ID}:4,g::0,m::4,o::0")
+        with start_python(MAPPING_SCRIPT, user_mount / "file") as reader:
+            for access, text in ((4, "one"), (4, "two"), (0, "end")):
+                set_acl(root_mount / "file", f"u::6,u:{USER_ID}:{access},g::0,m::4,o::0")
+                with (root_mount / "file").open("r+") as file:
+                    file.write(text)
+                print(file=reader.stdin, flush=True)
+                assert reader.stdout.readline() == text + "\n"
+
+    run_with_user_mount(check_mount)
 
 
 def test_setfacl_and_getfacl_agree_with_a_local_file_system(directories, local_directory):
