@@ -34,6 +34,8 @@ our mount point, and the caller has our root. A mount with other mounts below it
 
 ## Remaining
 
+[490](490-displaced-permissions.md) and [491](491-one-request-for-a-call.md) have since changed most of these.
+
 - The last point does not cover other calls, such as `fchdir`, or a thread that had ESTALE in the last 2 s. They can check a start directory's earlier mode, if
   another thread makes the mount's first call after the `chmod` at the same moment. No test shows it.
 - An error that does not depend on the cached directories can replace their ENOENT: EROFS.

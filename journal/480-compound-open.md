@@ -22,6 +22,8 @@ asks the shard. An old mode would need that sequence and a stopped clock. The co
 
 ## Not built
 
+[491](491-one-request-for-a-call.md) has since built both.
+
 **A lookup before `O_CREAT` that sends nothing.** Its ENOENT is the result of the call unless the kernel then sends a create, and the mount
 cannot prove that it will:
 

@@ -1,33 +1,55 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <sys/types.h>
 
-#include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "runtime/real/unique_descriptor.h"
+#include "runtime/task_group.h"
 
 namespace ridge {
+
+struct DirectoryIdentity {
+  auto operator<=>(const DirectoryIdentity&) const = default;
+
+  uint64_t mount_id = 0;
+  uint64_t inode_number = 0;
+};
+
+// It sends no request to the file system.
+std::optional<DirectoryIdentity> identify_directory(const std::string& path);
 
 struct MountPoint {
   uint64_t mount_id = 0;
   std::vector<std::string> names;  // The components of its path.
+  std::string root_path;           // In the file system. It is "/" unless a subdirectory is bound.
   bool is_writable = false;
 };
 
-// Lists where this process's mount namespace has the root of one file system.
+// Lists where threads see one file system, by their root directories and mount namespaces.
 class MountPointTable {
  public:
-  explicit MountPointTable(dev_t device_id);
+  explicit MountPointTable(dev_t device_id) : device_id_(device_id) {}
 
   // Returns the current mounts that have no other mount on or below them, so that no path leaves them.
-  std::shared_ptr<const std::vector<MountPoint>> list_mount_points();
+  // Returns null if the thread cannot be inspected. The result is valid until the next call or suspension.
+  const std::vector<MountPoint>* list_mount_points(pid_t thread_id);
 
  private:
+  struct View {
+    UniqueDescriptor change_monitor;
+    std::vector<MountPoint> mount_points;
+  };
+
+  Task<> erase_views_later();
+
   const dev_t device_id_;
-  const UniqueDescriptor change_monitor_;
-  std::shared_ptr<const std::vector<MountPoint>> mount_points_;
+  // By the root directory. Each mount namespace has its own mount ids.
+  absl::btree_map<DirectoryIdentity, View> views_;
+  TaskGroup expiry_task_;
 };
 
 }  // namespace ridge

@@ -8,7 +8,9 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <cstdio>
 #include <cstring>
+#include <span>
 
 #include "fuse/isolated_thread.h"
 #include "fuse/proc_inspector.h"
@@ -22,43 +24,51 @@ constexpr int kNoArgument = -1;
 // The indexes of a call's arguments.
 struct CallSignature {
   int64_t number = 0;
-  bool has_descriptor = false;  // Before the path. Otherwise the path is the first argument.
   PathCallKind kind = PathCallKind::kLookup;
-  int open_flags_index = kNoArgument;
-  // The call is not repeated after ESTALE from the lookup of its last component, but is after that of the
-  // parent.
-  bool ends_at_parent = false;
+  int path_index = 0;
+  bool has_descriptors = false;  // Before each path.
+  int flags_index = kNoArgument;
+  int new_path_index = kNoArgument;
 };
+
+using enum PathCallKind;
 
 // Linux repeats each of these after ESTALE: see retry_estale() in fs/namei.c, fs/open.c and fs/stat.c.
 constexpr auto kSignatures = std::to_array<CallSignature>({
-    {.number = SYS_openat, .has_descriptor = true, .open_flags_index = 2},
-    {SYS_newfstatat, true},
-    {SYS_statx, true},
-    {SYS_faccessat, true},
-    {SYS_faccessat2, true},
-    {SYS_readlinkat, true},
-    {SYS_fchmodat, true},
-    {SYS_fchownat, true},
-    {SYS_utimensat, true},
+    {SYS_openat, kOpen, 1, true, 2},
+    {SYS_newfstatat, kStat, 1, true, 3},
+    {SYS_statx, kStat, 1, true, 2},
+    {SYS_faccessat, kStat, 1, true},
+    {SYS_faccessat2, kStat, 1, true},
+    {SYS_readlinkat, kLookup, 1, true},
+    {SYS_fchmodat, kLookup, 1, true},
+    {SYS_fchownat, kLookup, 1, true},
+    {SYS_utimensat, kLookup, 1, true},
     {SYS_truncate},
     {SYS_getxattr},
     {SYS_lgetxattr},
-    {SYS_unlinkat, true, PathCallKind::kRemove},
-    {.number = SYS_mkdirat, .has_descriptor = true, .ends_at_parent = true},
+    {SYS_listxattr},
+    {SYS_llistxattr},
+    {SYS_unlinkat, kRemove, 1, true},
+    {SYS_mkdirat, kMake, 1, true},
+    {SYS_symlinkat, kMake, 2, true},
+    {SYS_renameat, kRename, 1, true, kNoArgument, 3},
+    {SYS_renameat2, kRename, 1, true, 4, 3},
 #ifdef SYS_open
-    {.number = SYS_open, .open_flags_index = 1},
-    {SYS_creat, false, PathCallKind::kCreate},
-    {SYS_stat},
-    {SYS_lstat},
-    {SYS_access},
+    {SYS_open, kOpen, 0, false, 1},
+    {SYS_creat, kCreate},
+    {SYS_stat, kStat},
+    {SYS_lstat, kStat},
+    {SYS_access, kStat},
     {SYS_readlink},
     {SYS_chmod},
     {SYS_chown},
     {SYS_lchown},
-    {SYS_unlink, false, PathCallKind::kRemove},
-    {SYS_rmdir, false, PathCallKind::kRemove},
-    {.number = SYS_mkdir, .ends_at_parent = true},
+    {SYS_unlink, kRemove},
+    {SYS_rmdir, kRemove},
+    {SYS_mkdir, kMake},
+    {SYS_symlink, kMake, 1},
+    {SYS_rename, kRename, 0, false, kNoArgument, 1},
 #endif
 });
 
@@ -79,75 +89,73 @@ std::string read_path(pid_t thread_id, uint64_t address) {
   return {};
 }
 
-struct DirectoryIdentity {
-  uint64_t mount_id = 0;
-  uint64_t inode_number = 0;
-
-  bool operator==(const DirectoryIdentity&) const = default;
-};
-
-// It sends no request to the file system.
-std::optional<DirectoryIdentity> identify_directory(const std::string& path) {
-  struct statx status{};
-  if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_MNT_ID | STATX_INO, &status) != 0 ||
-      (status.stx_mask & STATX_MNT_ID) == 0)
-    return std::nullopt;
-  return DirectoryIdentity{status.stx_mnt_id, status.stx_ino};
-}
-
-std::optional<PathCall::Path> locate_path(pid_t thread_id, int descriptor, const std::string& text,
-                                          bool needs_writable_mount,
-                                          const std::vector<MountPoint>& mount_points) {
-  PathCall::Path path{.names = absl::StrSplit(text, '/', absl::SkipEmpty())};
-  // With a trailing slash, some calls fail before the last lookup.
-  if (path.names.empty() || text.ends_with('/') ||
-      !std::ranges::all_of(path.names,
-                           [](const std::string& name) { return validate_name(name).has_value(); }))
-    return std::nullopt;
-  const auto is_usable = [&](auto point) {
-    return point != mount_points.end() && (point->is_writable || !needs_writable_mount);
-  };
-  if (!text.starts_with('/')) {
-    const std::optional<DirectoryIdentity> start =
-        identify_directory(descriptor == AT_FDCWD ? fmt::format("/proc/{}/cwd", thread_id)
-                                                  : fmt::format("/proc/{}/fd/{}", thread_id, descriptor));
-    if (!start || !is_usable(std::ranges::find(mount_points, start->mount_id, &MountPoint::mount_id)))
-      return std::nullopt;
-    path.start_id = InodeId{start->inode_number};
-    return path;
-  }
-  // Each mount namespace has its own mount ids.
-  static const std::optional<DirectoryIdentity> own_root = identify_directory("/");
-  const auto point = std::ranges::find_if(mount_points, [&](const MountPoint& candidate) {
-    return candidate.names.size() < path.names.size() &&
-           std::equal(candidate.names.begin(), candidate.names.end(), path.names.begin());
-  });
-  if (!is_usable(point) || !own_root ||
-      identify_directory(fmt::format("/proc/{}/root", thread_id)) != own_root)
-    return std::nullopt;
-  path.names.erase(path.names.begin(), path.names.begin() + std::ssize(point->names));
-  path.start_id = kRootInode;
-  return path;
-}
-
-std::optional<PathCall> read_path_call(pid_t thread_id, const SystemCall& call,
-                                       const CallSignature& signature,
-                                       const std::vector<MountPoint>& mount_points) {
-  PathCall path_call{.kind = signature.kind};
-  const uint64_t open_flags =
-      signature.open_flags_index == kNoArgument ? 0 : call.arguments[signature.open_flags_index];
-  if ((open_flags & O_CREAT) != 0) path_call.kind = PathCallKind::kCreate;
-  // The kernel returns EROFS before the last lookup of a removal, and before the getattr of an open.
-  const bool needs_writable_mount =
-      path_call.kind != PathCallKind::kLookup || (open_flags & (O_ACCMODE | O_TRUNC)) != 0;
-  const int descriptor = signature.has_descriptor ? static_cast<int>(call.arguments[0]) : AT_FDCWD;
-  const std::string text = read_path(thread_id, call.arguments[signature.has_descriptor ? 1 : 0]);
-  std::optional<PathCall::Path> path =
-      locate_path(thread_id, descriptor, text, needs_writable_mount, mount_points);
-  if (path && signature.ends_at_parent) path->names.pop_back();
-  if (!path || path->names.empty()) return std::nullopt;
-  path_call.path = std::move(*path);
+// Returns the call without its paths, or nullopt if its flags make the kernel send other requests.
+std::optional<PathCall> classify_call(const SystemCall& call, const CallSignature& signature) {
+  PathCall path_call{
+      .kind = signature.kind, .register_hash = hash_registers(call), .program_counter = call.program_counter};
+  const auto flags =
+      static_cast<int>(signature.flags_index == kNoArgument ? 0 : call.arguments[signature.flags_index]);
+  if (signature.kind == kRename && (flags & ~RENAME_NOREPLACE) != 0) return std::nullopt;
+  if (signature.kind == kStat && ((flags & AT_STATX_DONT_SYNC) != 0 ||
+                                  (call.number == SYS_statx && (call.arguments[3] & STATX_BASIC_STATS) == 0)))
+    path_call.kind = kLookup;
+  path_call.open_flags = find_open_flags(call).value_or(0);
+  // O_PATH disables the other flags.
+  if ((path_call.open_flags & (O_CREAT | O_PATH)) == O_CREAT) path_call.kind = kCreate;
   return path_call;
+}
+
+std::optional<PathCall::Path> parse_path(std::string_view text, PathCallKind kind) {
+  PathCall::Path path{.has_trailing_slash = text.ends_with('/')};
+  // These calls can then fail before their last lookup, or by the type that memory has given.
+  if (path.has_trailing_slash && (kind == kCreate || kind == kRename || kind == kMake)) return std::nullopt;
+  uint32_t dot_count = 0;
+  for (const absl::string_view piece :
+       absl::StrSplit(absl::string_view(text.data(), text.size()), '/', absl::SkipEmpty())) {
+    if (std::string name(piece); name == ".") {
+      ++dot_count;
+    } else if (validate_name(name)) {
+      path.components.push_back({std::move(name), std::exchange(dot_count, 0)});
+    } else {
+      return std::nullopt;
+    }
+  }
+  return path.components.empty() || dot_count > 0 ? std::nullopt : std::optional(std::move(path));
+}
+
+// Sets the start of `path`, and removes the components before it. Returns its mount, or null.
+const MountPoint* locate_path(const std::vector<MountPoint>& mount_points, PathCall::Path& path) {
+  std::vector<PathCall::Component>& components = path.components;
+  const auto point = std::ranges::find_if(mount_points, [&](const MountPoint& candidate) {
+    return candidate.names.size() < components.size() &&
+           std::ranges::equal(candidate.names, std::span(components).first(candidate.names.size()), {}, {},
+                              &PathCall::Component::name);
+  });
+  if (point == mount_points.end()) return nullptr;
+  components.erase(components.begin(), components.begin() + std::ssize(point->names));
+  if (point->root_path == "/") {
+    path.start_id = kRootInode;
+  } else {
+    path.mount_root = "." + point->root_path;
+  }
+  return &*point;
+}
+
+const MountPoint* locate_relative_path(const std::vector<MountPoint>& mount_points, pid_t thread_id,
+                                       int descriptor, PathCall::Path& path) {
+  const std::optional<DirectoryIdentity> start =
+      identify_directory(descriptor == AT_FDCWD ? fmt::format("/proc/{}/cwd", thread_id)
+                                                : fmt::format("/proc/{}/fd/{}", thread_id, descriptor));
+  if (!start) return nullptr;
+  path.start_id = InodeId{start->inode_number};
+  const auto point = std::ranges::find(mount_points, start->mount_id, &MountPoint::mount_id);
+  return point == mount_points.end() ? nullptr : &*point;
+}
+
+// The kernel returns EROFS and EXDEV before the last lookup, and EROFS also before the getattr of an open.
+bool is_mount_usable(const PathCall& call, const MountPoint& point) {
+  return point.is_writable || call.kind == kLookup || call.kind == kStat ||
+         (call.kind == kOpen && (call.open_flags & (O_ACCMODE | O_TRUNC)) == 0);
 }
 
 }  // namespace
@@ -156,14 +164,38 @@ Task<std::optional<PathCall>> ProcInspector::inspect_path_call(pid_t thread_id) 
   if (!mount_table_) co_return std::nullopt;
   const SystemCall call = co_await read_system_call(thread_id);
   const auto* signature = std::ranges::find(kSignatures, call.number, &CallSignature::number);
-  if (signature == kSignatures.end()) co_return std::nullopt;
-  auto read_call = [thread_id, call, signature, mount_points = mount_table_->list_mount_points()] {
+  std::optional<PathCall> path_call =
+      signature == kSignatures.end() ? std::nullopt : classify_call(call, *signature);
+  if (!path_call) co_return std::nullopt;
+  const std::array indexes = {signature->path_index, signature->new_path_index};
+  auto read_paths = [thread_id, call, indexes] {
     thread_local IsolatedThread thread;
-    std::optional<PathCall> path_call;
-    thread.run_function([&] { path_call = read_path_call(thread_id, call, *signature, *mount_points); });
-    return path_call;
+    std::vector<std::string> texts;
+    thread.run_function([&] {
+      for (const int index : indexes) {
+        if (index != kNoArgument) texts.push_back(read_path(thread_id, call.arguments[index]));
+      }
+    });
+    return texts;
   };
-  co_return co_await path_threads_.run(std::move(read_call));
+  const std::vector<std::string> texts = co_await path_threads_.run(read_paths);
+  const std::vector<MountPoint>* mount_points = mount_table_->list_mount_points(thread_id);
+  if (texts.empty() || mount_points == nullptr) co_return std::nullopt;
+  const MountPoint* first_point = nullptr;
+  for (size_t number = 0; number < texts.size(); ++number) {
+    std::optional<PathCall::Path> path = parse_path(texts[number], path_call->kind);
+    if (!path) co_return std::nullopt;
+    const int descriptor =
+        signature->has_descriptors ? static_cast<int>(call.arguments[indexes[number] - 1]) : AT_FDCWD;
+    const MountPoint* point = texts[number].starts_with('/')
+                                  ? locate_path(*mount_points, *path)
+                                  : locate_relative_path(*mount_points, thread_id, descriptor, *path);
+    if (number == 0) first_point = point;
+    if (point == nullptr || point != first_point || !is_mount_usable(*path_call, *point))
+      co_return std::nullopt;
+    (number == 0 ? path_call->path : path_call->new_path) = std::move(*path);
+  }
+  co_return path_call;
 }
 
 }  // namespace ridge

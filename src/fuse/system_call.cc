@@ -93,7 +93,8 @@ bool read_system_call_file(pid_t thread_id, std::span<char> text) {
   return true;
 }
 
-// Returns nullopt unless `call` is open(2), openat(2) or creat(2).
+}  // namespace
+
 std::optional<int> find_open_flags(const SystemCall& call) {
   if (call.number == SYS_openat) return static_cast<int>(call.arguments[2]);
 #ifdef SYS_open
@@ -103,7 +104,9 @@ std::optional<int> find_open_flags(const SystemCall& call) {
   return std::nullopt;
 }
 
-}  // namespace
+uint64_t hash_registers(const SystemCall& call) {
+  return absl::HashOf(call.number, call.arguments, call.stack_pointer, call.program_counter);
+}
 
 dev_t read_device_id(const std::string& path) {
   struct statx status{};
@@ -229,8 +232,11 @@ Task<std::optional<OpenCall>> ProcInspector::inspect_open_call(pid_t thread_id) 
   const SystemCall call = co_await read_system_call(thread_id);
   const std::optional<int> flags = find_open_flags(call);
   if (!flags) co_return std::nullopt;
-  co_return OpenCall{*flags,
-                     absl::HashOf(call.number, call.arguments, call.stack_pointer, call.program_counter)};
+  co_return OpenCall{*flags, hash_registers(call)};
+}
+
+Task<uint64_t> ProcInspector::read_register_hash(pid_t thread_id) {
+  co_return hash_registers(co_await read_system_call(thread_id));
 }
 
 Task<CreateCall> ProcInspector::inspect_create_call(pid_t thread_id) {

@@ -6,6 +6,7 @@
 #include <sys/types.h>
 
 #include <array>
+#include <optional>
 #include <string>
 
 #include "protocol/namespace_types.h"
@@ -28,6 +29,10 @@ struct SystemCall {
 // A worker of io_uring has the number of io_uring_enter(2), and no arguments.
 // The result is kNoSystemCall if the thread uses `max_cpu_time` without sleeping.
 Task<SystemCall> read_system_call(pid_t thread_id, Duration max_cpu_time = Duration::max());
+
+uint64_t hash_registers(const SystemCall& call);
+// Returns nullopt unless `call` is open(2), openat(2) or creat(2).
+std::optional<int> find_open_flags(const SystemCall& call);
 
 // All members are zero if the mount may not inspect the descriptor.
 struct DescriptorInfo {

@@ -89,7 +89,7 @@ std::optional<Attributes> make_placeholder_attributes(MountContext& context, Ino
   return context.page_cache.prepare_placeholder_reply(inode_id);
 }
 
-Task<Result<std::optional<Attributes>>> find_walked_directory(Request& request, InodeId inode_id) {
+Task<Result<std::optional<Attributes>>> find_walked_attributes(Request& request, InodeId inode_id) {
   MountContext& context = request.get_context();
   if (request.has_replied() || context.refresher.is_refresh_thread(request.get_thread_id()))
     co_return std::optional<Attributes>();
@@ -136,13 +136,19 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
     request.reply(&KernelChannel::send_attributes, *placeholder);
     co_return {};
   }
-  RIDGE_CO_ASSIGN(const std::optional<Attributes> directory,
-                  co_await find_walked_directory(request, inode_id));
-  if (directory) {
-    request.reply(&KernelChannel::send_attributes, *directory);
+  RIDGE_CO_ASSIGN(const std::optional<Attributes> walked, co_await find_walked_attributes(request, inode_id));
+  if (walked && walked->type == FileType::kDirectory) {
+    request.reply(&KernelChannel::send_attributes, *walked);
     co_return {};
   }
   context.page_cache.get_forced_sizes().record_thread_request(inode_id, thread_id);
+  // The getattr of an open file also has to update the kernel's size.
+  if (walked && !context.page_cache.is_open(inode_id) && try_repeat_attributes(context, *walked)) {
+    co_await context.refresher.prepare_stat_reply(inode_id, walked->size);
+    co_await context.page_cache.prepare_attribute_reply(*walked);
+    reply_with_attributes(request, *walked);
+    co_return {};
+  }
   if (const std::optional<Attributes> opened = co_await find_opened_attributes(request, inode_id)) {
     co_await context.page_cache.prepare_attribute_reply(*opened);
     reply_with_attributes(request, *opened);

@@ -28,25 +28,41 @@ struct CreateCall {
 };
 
 enum class PathCallKind : uint8_t {
-  kLookup,  // It changes no name.
+  kLookup,  // Any other call that changes no name.
+  kStat,    // stat(2) or access(2). A getattr follows its last lookup.
+  kOpen,    // Without O_CREAT.
   kCreate,  // An open with O_CREAT.
   kRemove,  // unlink(2) or rmdir(2).
+  kMake,    // mkdir(2) or symlink(2). It is not repeated after ESTALE from its last lookup.
+  kRename,  // After ESTALE in the directories of its second path, the kernel repeats only that walk.
 };
 
 // A call that looks up the last component of its path unless an earlier one fails, and that the kernel
-// repeats once after ESTALE from any of these lookups. rename(2) is none: after ESTALE in its second path,
-// the kernel keeps the directory that the first has reached.
+// repeats once after ESTALE.
 struct PathCall {
+  struct Component {
+    std::string name;        // Neither "." nor "..".
+    uint32_t dot_count = 0;  // Of the components "." before it.
+
+    bool operator==(const Component&) const = default;
+  };
   // It stays inside the mount unless it has a symbolic link.
   struct Path {
     InodeId start_id{};
-    std::vector<std::string> names;  // Not empty, and without "." and "..".
+    std::vector<Component> components;
+    bool has_trailing_slash = false;
+    // Replaces `start_id` if the path enters by a bind mount of a subdirectory, as in "./projects".
+    std::string mount_root;
 
     bool operator==(const Path&) const = default;
   };
 
   PathCallKind kind = PathCallKind::kLookup;
   Path path;
+  Path new_path;  // It has components only for kRename.
+  int open_flags = 0;
+  uint64_t register_hash = 0;  // As in OpenCall.
+  uint64_t program_counter = 0;
 
   bool operator==(const PathCall&) const = default;
 };
@@ -101,6 +117,8 @@ class CallerInspector {
   // True if the call repeats its path lookup once after ESTALE.
   virtual Task<bool> is_lookup_retried(pid_t thread_id) = 0;
   virtual Task<std::optional<OpenCall>> inspect_open_call(pid_t thread_id) = 0;
+  // Returns OpenCall::register_hash for any call. All unknown calls have one value of their own.
+  virtual Task<uint64_t> read_register_hash(pid_t thread_id) = 0;
   virtual Task<CreateCall> inspect_create_call(pid_t thread_id) = 0;
   virtual Task<std::optional<PathCall>> inspect_path_call(pid_t thread_id) = 0;
   virtual Task<TruncationCall> inspect_truncation_call(pid_t thread_id) = 0;

@@ -1,10 +1,18 @@
 #include "vfs/directory_nodes.h"
 
 #include "base/simulation_hooks.h"
+#include "protocol/partitioning.h"
 #include "protocol/session_messages.h"
 
 namespace ridge {
 namespace {
+
+// The set then fills a table of 640 KiB.
+constexpr size_t kMaxNameHashCount = 100'000;
+
+uint32_t hash_link(const NodeLink& link) {
+  return static_cast<uint32_t>(hash_name(InodeId{link.parent_id}, link.name));
+}
 
 // There is no shard 0, so no inode has such an id.
 bool is_directory_node(NodeId node_id) { return get_shard_id(InodeId{node_id}) == ShardId{}; }
@@ -33,6 +41,17 @@ std::optional<std::string> DirectoryNodes::find_path(NodeId node_id) const {
     node_id = entry->second.link.parent_id;
   }
   return "." + path;
+}
+
+void DirectoryNodes::record_name(const NodeLink& link) {
+  if (link.parent_id >= first_hashed_node_id_) name_hashes_.insert(hash_link(link));
+  if (name_hashes_.size() < kMaxNameHashCount) return;
+  name_hashes_.clear();
+  first_hashed_node_id_ = last_node_id_ + 1;
+}
+
+bool DirectoryNodes::may_have_entry(const NodeLink& link) const {
+  return link.parent_id < first_hashed_node_id_ || name_hashes_.contains(hash_link(link));
 }
 
 Attributes DirectoryNodes::record_attributes(NodeId node_id, const Attributes& attributes,

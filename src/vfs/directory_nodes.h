@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <sys/types.h>
 
 #include <optional>
@@ -26,6 +27,10 @@ struct NodeLink {
   NodeLink(NodeId parent_node_id, std::string_view entry_name)
       : parent_id(parent_node_id), name(entry_name) {}
   auto operator<=>(const NodeLink&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const NodeLink& link) {  // NOLINT(readability-identifier-naming)
+    return Hash::combine(std::move(hash), link.parent_id, link.name);
+  }
 
   NodeId parent_id = 0;
   std::string name;
@@ -58,6 +63,11 @@ class DirectoryNodes {
   // Call it when `link` is removed or is not a directory. Returns the nodes that had that name.
   std::vector<NodeId> remove_link(const NodeLink& link);
 
+  // Call it for each lookup after which the kernel may get an entry of the name, of any type.
+  void record_name(const NodeLink& link);
+  // False if the kernel has certainly no entry of the name.
+  bool may_have_entry(const NodeLink& link) const;
+
   // The attributes in the replies.
 
   // New permissions of a node, which the kernel may lack.
@@ -88,6 +98,8 @@ class DirectoryNodes {
   void add_opens(NodeId node_id, int count);
   // Returns true if the node or an ancestor was replaced. The directories of its path then keep their nodes.
   bool pin_replacement(NodeId node_id);
+  // The directory gets no further alias.
+  void pin_directory(InodeId inode_id) { pinned_directories_.insert(inode_id, true); }
   // Counts a request that may hold the kernel's lock of the node, until the result is destroyed.
   [[nodiscard]] auto track_request(NodeId node_id) {
     add_requests(node_id, 1);
@@ -133,6 +145,9 @@ class DirectoryNodes {
   // By inode, because the kernel forgets the first replacement of a node at once and looks up another.
   BoundedCache<InodeId, bool> pinned_directories_;
   NodeId last_node_id_ = kRootNodeId;
+  // Of all names in the nodes from `first_hashed_node_id_` on. Its size is bounded.
+  absl::flat_hash_set<uint32_t> name_hashes_;
+  NodeId first_hashed_node_id_ = kRootNodeId;
   uint64_t record_count_ = 0;
   bool uses_aliases_ = false;
 };

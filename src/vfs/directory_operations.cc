@@ -61,8 +61,14 @@ Task<Status> handle_opendir(Request& request, InodeId inode_id, FileInfo file) {
   context.directory_nodes.add_opens(node_id, 1);
   absl::Cleanup remove_open = [&] { context.directory_nodes.add_opens(node_id, -1); };
   Credentials credentials = request.get_credentials();
-  Result<InodeReply> reply =
-      co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kReadAccess});
+  Result<InodeReply> reply;
+  if (auto attributes = request.has_replied()
+                            ? std::nullopt
+                            : context.walks.take_opened_directory({request.get_thread_id(), node_id})) {
+    reply = InodeReply{.attributes = std::move(*attributes)};
+  } else {
+    reply = co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kReadAccess});
+  }
   // The kernel has checked the mode. The listing is empty.
   if (reply.has_error_code(ErrorCode::kStaleHandle) && request.is_directory_of_retry() &&
       !request.has_replied())

@@ -75,6 +75,7 @@ Task<Status> reply_with_entry(Request& request, const std::string& name, Result<
   context.page_cache.get_forced_sizes().record_thread_request(attributes.inode_id, request.get_thread_id());
   co_await context.page_cache.prepare_attribute_reply(attributes);
   context.refresher.record_reported_size(attributes);
+  if (!request.has_replied()) context.walks.record_file(request.get_thread_id(), attributes);
   if (request.reply(&KernelChannel::send_entry, {attributes}) && attributes.type != FileType::kRegular)
     context.special_inodes.add_reference(attributes);
   co_return {};
@@ -116,8 +117,16 @@ Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry) {
         release_file_later(request.get_namespace(), reply->attributes.inode_id));
   }
   if (reply.has_error_code(ErrorCode::kStaleHandle)) reply = co_await look_up_dangling_entry(request, link);
-  if (!request.has_replied()) context.walks.finish_lookup(request.get_thread_id(), reply);
+  if (!request.has_replied())
+    context.walks.finish_lookup({request.get_thread_id(), request.get_node_id()}, link.name, reply);
   Status status = co_await context.rename_races.check_lookup(request.get_thread_id(), link, reply);
+  if (status && is_directory && context.directory_nodes.uses_aliases()) {
+    // The opendir of a replaced node would need another retry.
+    const std::optional<OpenCall> open =
+        co_await context.inspector.inspect_open_call(request.get_thread_id());
+    if (open && (open->flags & O_CREAT) == 0)
+      context.directory_nodes.pin_directory(reply->attributes.inode_id);
+  }
   if (status && is_directory) {
     retry.directory_node_id =
         context.directory_nodes.add_reference({request.get_node_id(), link.name}, reply->attributes.inode_id);
@@ -181,6 +190,14 @@ Task<Status> handle_lookup(Request& request, Link link) {
   context.lookup_opens.remove_open(request.get_thread_id());
   WalkTracker::LookupPlan plan =
       context.walks.begin_lookup({request.get_thread_id(), request.get_node_id()}, link);
+  // The kernel's retry uses no memory.
+  if (plan.call != nullptr) context.retries.erase(request.get_thread_id());
+  if (plan.is_absent) co_return make_not_found_error(link.name);
+  if (plan.file_id) {
+    context.directory_nodes.remove_link({request.get_node_id(), link.name});
+    request.reply(&KernelChannel::send_entry, {context.page_cache.prepare_placeholder_reply(*plan.file_id)});
+    co_return {};
+  }
   if (plan.directory) {
     reply_with_cached_directory(request, *plan.directory, link.name);
     co_return {};
@@ -190,7 +207,7 @@ Task<Status> handle_lookup(Request& request, Link link) {
     co_return co_await handle_repeated_lookup(request, std::move(link), *retry);
   const Credentials credentials = request.get_credentials();
   Result<InodeReply> reply;
-  if (const std::optional<OpenCall> call = co_await find_opening_call(request)) {
+  if (const std::optional<OpenCall> call = co_await find_opening_call(request, plan.call)) {
     reply = co_await look_up_for_open(request, link, *call, plan.is_last_name);
   } else {
     reply = co_await context.prefetcher.lookup_entry({credentials, is_reading_files(request)}, link);
@@ -198,7 +215,8 @@ Task<Status> handle_lookup(Request& request, Link link) {
   // The kernel checks permissions with the attributes of any reply, so they must be current.
   if (reply && reply->is_remote)
     reply = co_await request.get_namespace().get_inode(credentials, reply->attributes.inode_id);
-  if (!request.has_replied()) request.get_context().walks.finish_lookup(request.get_thread_id(), reply);
+  if (!request.has_replied())
+    context.walks.finish_lookup({request.get_thread_id(), request.get_node_id()}, link.name, reply);
   RIDGE_CO_TRY(
       co_await request.get_context().rename_races.check_lookup(request.get_thread_id(), link, reply));
   if (reply && reply->attributes.type == FileType::kDirectory &&
@@ -229,6 +247,7 @@ Task<Status> handle_mknod(Request& request, Link link, mode_t mode, dev_t device
     if (!call.is_mknod)
       co_return co_await create_before_open(request, std::move(link), mode, call.open_flags);
   }
+  RIDGE_CO_TRY(request.apply_walk_assumptions());
   co_return co_await reply_with_entry(
       request, link.name,
       co_await request.get_namespace().create({.header = {request.get_credentials()},
@@ -240,6 +259,7 @@ Task<Status> handle_mknod(Request& request, Link link, mode_t mode, dev_t device
 }
 
 Task<Status> handle_mkdir(Request& request, Link link, mode_t mode) {
+  RIDGE_CO_TRY(request.apply_walk_assumptions());
   DirectoryPlacer& placer = request.get_context().directory_placer;
   Result<InodeReply> reply = co_await request.get_namespace().create(
       {.header = {request.get_credentials()},
@@ -253,6 +273,7 @@ Task<Status> handle_mkdir(Request& request, Link link, mode_t mode) {
 }
 
 Task<Status> handle_symlink(Request& request, Link link, std::string target) {
+  RIDGE_CO_TRY(request.apply_walk_assumptions());
   co_return co_await reply_with_entry(
       request, link.name,
       co_await request.get_namespace().make_symlink(request.get_credentials(), link.directory_id, link.name,
@@ -275,11 +296,13 @@ Task<Status> handle_link(Request& request, InodeId inode_id, Link link) {
 
 Task<Status> handle_unlink(Request& request, Link link) {
   const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
+  RIDGE_CO_TRY(request.apply_walk_assumptions());
   co_return co_await request.get_namespace().unlink(request.get_credentials(), link.directory_id,
                                                     std::move(link.name));
 }
 
 Task<Status> handle_rmdir(Request& request, Link link) {
+  RIDGE_CO_TRY(request.apply_walk_assumptions());
   RIDGE_CO_TRY(co_await request.get_namespace().remove_directory(request.get_credentials(), link.directory_id,
                                                                  link.name));
   request.get_context().directory_nodes.remove_link({request.get_node_id(), link.name});
@@ -289,6 +312,7 @@ Task<Status> handle_rmdir(Request& request, Link link) {
 Task<Status> handle_rename(Request& request, Link source, Link destination, NodeId new_parent_id,
                            unsigned flags) {
   const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
+  RIDGE_CO_TRY(request.apply_walk_assumptions());
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x} are not supported", flags);
   }

@@ -92,6 +92,8 @@ Task<Status> open_created_file(Request& request, PendingCreates::Create& create,
   RIDGE_CO_ASSIGN(const ContentLease lease,
                   co_await lease_contents(request, *file, info, create.recall_count));
   register_file(request, std::move(*file), lease, info);
+  if (!request.has_replied())
+    request.get_context().walks.record_created_file(request.get_thread_id(), lease.inode_id);
   if (create.batchers != nullptr)
     expect_save(request, info.handle_id, create.batchers->saves, create.batchers->creates);
   finish_open(request.get_context(), info.handle_id, request.reply(&KernelChannel::send_opened_file, info),
@@ -167,9 +169,15 @@ Task<Status> handle_open(Request& request, InodeId inode_id, FileInfo info) {
   co_return {};
 }
 
-Task<Result<OpenFile>> create_file(Request& request, Link link, int flags, mode_t mode) {
-  Result<OpenFile> file = co_await request.get_client().open_file(request.get_credentials(), std::move(link),
-                                                                  flags | O_CREAT, mode & ALLPERMS);
+// `is_name_assumed_absent` is the result of Request::apply_walk_assumptions().
+Task<Result<OpenFile>> create_file(Request& request, Link link, int flags, mode_t mode,
+                                   bool is_name_assumed_absent) {
+  Result<OpenFile> file = co_await request.get_client().open_file(
+      request.get_credentials(), std::move(link), flags | O_CREAT | (is_name_assumed_absent ? O_EXCL : 0),
+      mode & ALLPERMS);
+  // The kernel has other checks for a file that exists.
+  if (file.has_error_code(ErrorCode::kAlreadyExists) && (flags & O_EXCL) == 0)
+    co_return Error{ErrorCode::kStaleHandle, file.error().message};
   // Another client made a symbolic link of that name after the kernel's lookup. ESTALE repeats the lookup.
   if (file.has_error_code(ErrorCode::kSymlinkLoop))
     co_return Error{ErrorCode::kStaleHandle, file.error().message};
@@ -206,11 +214,13 @@ Task<Status> handle_create(Request& request, Link link, mode_t mode, FileInfo in
     request.reply(&KernelChannel::send_status, ENOSYS);
     co_return {};
   }
+  RIDGE_CO_ASSIGN(const bool is_name_assumed_absent, request.apply_walk_assumptions());
   // The other threads must not need the lock of this directory.
   if (!context.pending_creates.has_concurrent_creates())
     co_await batchers.creates.wait_for_batch(request.get_thread_id());
   const uint64_t recall_count = context.page_cache.get_recall_count();
-  RIDGE_CO_ASSIGN(OpenFile file, co_await create_file(request, std::move(link), info.flags, mode));
+  RIDGE_CO_ASSIGN(OpenFile file,
+                  co_await create_file(request, std::move(link), info.flags, mode, is_name_assumed_absent));
   RIDGE_CO_ASSIGN(const ContentLease lease, co_await lease_contents(request, file, info, recall_count));
   Attributes attributes = file.get_cached_attributes();
   co_await context.page_cache.prepare_size_reply(file.get_inode_id(), attributes.size);
@@ -229,6 +239,7 @@ Task<Status> handle_create(Request& request, Link link, mode_t mode, FileInfo in
   expect_save(request, info.handle_id, batchers.saves, batchers.creates);
   context.pending_creates.record_handle(directory_id, request.get_thread_id(),
                                         context.files.get(info.handle_id));
+  if (!request.has_replied()) context.walks.record_created_file(request.get_thread_id(), lease.inode_id);
   if (!lease.has_changed)
     context.created_handles.insert(request.get_thread_id(), context.files.get(info.handle_id));
   finish_open(context, info.handle_id, reply_to_create(request, attributes, info), lease.has_changed);
@@ -253,11 +264,15 @@ Task<Result<OpenFile>> return_file(OpenFile file) { co_return file; }
 
 }  // namespace
 
-Task<std::optional<OpenCall>> find_opening_call(Request& request) {
+Task<std::optional<OpenCall>> find_opening_call(Request& request, const PathCall* known_call) {
   // A leased file is opened for reading without a request, and the lookup of an open takes no leases.
   if (request.get_namespace().get_leases().is_enabled()) co_return std::nullopt;
-  const std::optional<OpenCall> call =
-      co_await request.get_inspector().inspect_open_call(request.get_thread_id());
+  std::optional<OpenCall> call;
+  if (known_call == nullptr) {
+    call = co_await request.get_inspector().inspect_open_call(request.get_thread_id());
+  } else if (known_call->kind == PathCallKind::kOpen || known_call->kind == PathCallKind::kCreate) {
+    call = {known_call->open_flags, known_call->register_hash};
+  }
   const bool may_open_file =
       call && (call->flags & (O_PATH | O_DIRECTORY | O_EXCL)) == 0 && (call->flags & O_ACCMODE) != O_ACCMODE;
   co_return may_open_file ? call : std::nullopt;
@@ -298,14 +313,17 @@ Task<std::optional<Attributes>> find_opened_attributes(Request& request, InodeId
     // The kernel may have only the placeholder attributes of a reserved id.
     co_return (*create->file)->get_cached_attributes();
   }
-  // These are older than the request, so the kernel would apply them over those of a newer reply.
-  if (!attributes || context.refresher.has_reported_other_permissions(*attributes) ||
-      (context.page_cache.is_open(inode_id) &&
-       context.refresher.find_reported_size(inode_id) != attributes->size) ||
-      context.lookup_opens.has_repeated_other_permissions(*attributes))
-    co_return std::nullopt;
-  context.lookup_opens.record_repeated_permissions(*attributes);
-  co_return attributes;
+  co_return attributes&& try_repeat_attributes(context, *attributes) ? attributes : std::nullopt;
+}
+
+bool try_repeat_attributes(MountContext& context, const Attributes& attributes) {
+  if (context.refresher.has_reported_other_permissions(attributes) ||
+      context.lookup_opens.has_repeated_other_permissions(attributes) ||
+      (context.page_cache.is_open(attributes.inode_id) &&
+       context.refresher.find_reported_size(attributes.inode_id) != attributes.size))
+    return false;
+  context.lookup_opens.record_repeated_permissions(attributes);
+  return true;
 }
 
 Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::optional<int> flags) {
@@ -314,6 +332,7 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
   WriteBatchers& batchers = get_create_batchers(request, link);
   const pid_t thread_id = request.get_thread_id();
   const uint64_t recall_count = context.page_cache.get_recall_count();
+  RIDGE_CO_ASSIGN(const bool is_name_assumed_absent, request.apply_walk_assumptions());
   // The kernel repeats a call only once, however long that takes.
   const bool may_be_retry = context.retries.find(thread_id) != nullptr;
   context.retries.erase(thread_id);
@@ -338,7 +357,8 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
     co_return {};
   }
   auto create = deferred_file ? return_file(std::move(*deferred_file))
-                              : create_file(request, std::move(link), flags.value_or(O_RDWR | O_EXCL), mode);
+                              : create_file(request, std::move(link), flags.value_or(O_RDWR | O_EXCL), mode,
+                                            is_name_assumed_absent);
   Result<OpenFile> file = co_await create;
   // The repeated lookup finds the file, and the kernel knows whether that is an error.
   if (!flags && file.has_error_code(ErrorCode::kAlreadyExists))

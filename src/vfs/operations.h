@@ -12,12 +12,16 @@ enum class ForcedReplyKind : uint8_t { kAttributeChange, kTruncation, kLink };
 Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope, ForcedReplyKind kind,
                               Attributes attributes, uint64_t requested_size = 0);
 
-// Returns the caller's open(2), if a lookup that finds a regular file should also open it.
-Task<std::optional<OpenCall>> find_opening_call(Request& request);
+// Returns the caller's open(2), if a lookup that finds a regular file should also open it. `known_call` may
+// be null.
+Task<std::optional<OpenCall>> find_opening_call(Request& request, const PathCall* known_call);
 // NamespaceClient::lookup_entry() for such a `call`. `is_last_name` is that of WalkTracker::LookupPlan.
 Task<Result<InodeReply>> look_up_for_open(Request& request, Link link, OpenCall call, bool is_last_name);
 // For a getattr. Returns the attributes with which the caller's present open(2) has opened the file.
 Task<std::optional<Attributes>> find_opened_attributes(Request& request, InodeId inode_id);
+// For a getattr that would repeat the attributes of an earlier reply about a file. Returns false if the
+// kernel could apply them over those of a newer reply.
+bool try_repeat_attributes(MountContext& context, const Attributes& attributes);
 // Handles a FUSE_MKNOD that an open may follow. `flags` are as in PendingCreates::Create.
 Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::optional<int> flags);
 // Call it for each change of the contents through `file`.

@@ -74,6 +74,14 @@ bool Request::is_directory_of_retry() const {
   return retry && retry->directory_node_id == node_id_;
 }
 
+Result<bool> Request::apply_walk_assumptions() {
+  // The thread's state may be that of its next call, so the path cannot be validated.
+  if (has_replied()) return Error{ErrorCode::kInterrupted, "the caller has stopped waiting"};
+  WalkTracker::Assumptions assumptions = context_.walks.begin_change(thread_id_);
+  assumed_path_ = std::move(assumptions.path);
+  return assumptions.is_name_absent;
+}
+
 void Request::record_stale_error() {
   context_.retries.insert(thread_id_, {get_time()});
   context_.walks.exclude_retry(thread_id_);

@@ -32,6 +32,9 @@ class Request final : private InterruptHandler {
   Credentials get_user_credentials() const;
   // get_credentials() has it from now on.
   void set_assumed_path(std::vector<PathStep> path) { assumed_path_ = std::move(path); }
+  // Call it before a change of a name. It sets the path that the call has assumed. Returns true if the call's
+  // lookup has reported the name as absent without a shard.
+  Result<bool> apply_walk_assumptions();
   // True if the thread has just had ESTALE, so that the kernel may not repeat its call again.
   bool is_retry() const { return find_retry().has_value(); }
   std::optional<Retry> find_retry() const;

@@ -11,55 +11,60 @@ namespace {
 
 // A thread that repeats one call after an ESTALE uses memory again this long after the kernel's retry began.
 constexpr Duration kRetryExclusionTime = 2s;
-// A caller applies a reply to the kernel's inode only when it runs again.
-constexpr Duration kReplyDeliveryTime = 1s;
+// The id of a thread that was killed during its walk can be reused.
+constexpr Duration kMaxStepTime = 1s;
 
-// It ignores capabilities, so the kernel may allow more.
-bool has_permission(const Credentials& user, const Attributes& directory, AccessMask access) {
-  return find_denied_access(user, get_permissions(directory), access) == 0;
+bool changes_name(PathCallKind kind) {
+  return kind != PathCallKind::kLookup && kind != PathCallKind::kStat && kind != PathCallKind::kOpen;
 }
 
-// In a sticky directory, the kernel refuses some changes without a request.
-bool may_change_names(const Credentials& user, const Attributes& directory) {
-  return has_permission(user, directory, kWriteAccess | kExecuteAccess) && (directory.mode & S_ISVTX) == 0;
+bool can_follow(const PathCall& call) {
+  const std::vector<PathCall::Component>& new_components = call.new_path.components;
+  if (call.path.components.size() + new_components.size() > kMaxPathStepCount) return false;
+  // A lookup in the second path of a rename must not be taken for that of the source.
+  return new_components.empty() ||
+         std::ranges::count(new_components.begin(), new_components.end() - 1,
+                            call.path.components.back().name, &PathCall::Component::name) == 0;
 }
 
 }  // namespace
 
-WalkTracker::Walk* WalkTracker::find_walk(pid_t thread_id) {
-  const auto entry = walks_.find(thread_id);
-  return entry == walks_.end() ? nullptr : &entry->second;
+bool has_permission(const Credentials& user, const Attributes& directory, AccessMask access) {
+  return find_denied_access(user, get_permissions(directory), access) == 0;
 }
 
-WalkTracker::Walk& WalkTracker::get_walk(pid_t thread_id) {
+WalkTracker::ThreadState* WalkTracker::find_state(pid_t thread_id) {
+  const auto entry = states_.find(thread_id);
+  return entry == states_.end() ? nullptr : &entry->second;
+}
+
+WalkTracker::ThreadState& WalkTracker::get_state(pid_t thread_id) {
   constexpr size_t kMinSweepInterval = 256;
-  if (walks_.size() >= max_walk_count_) {
-    absl::erase_if(walks_, [this](const auto& entry) { return inspector_.has_thread_ended(entry.first); });
-    max_walk_count_ = 2 * walks_.size() + kMinSweepInterval;
+  if (states_.size() >= max_state_count_) {
+    absl::erase_if(states_, [this](const auto& entry) { return inspector_.has_thread_ended(entry.first); });
+    max_state_count_ = 2 * states_.size() + kMinSweepInterval;
   }
-  return walks_[thread_id];
+  return states_[thread_id];
 }
 
-bool WalkTracker::is_excluded(Walk& walk, const PathCall& call) {
-  if (const Exclusion exclusion = std::exchange(walk.next_exclusion, Exclusion::kNone);
+bool WalkTracker::is_excluded(ThreadState& state, const PathCall& call) {
+  if (const Exclusion exclusion = std::exchange(state.next_exclusion, Exclusion::kNone);
       exclusion != Exclusion::kNone) {
-    walk.excluded_call = call;
-    walk.exclusion_end_time =
+    state.excluded_call = call;
+    state.exclusion_end_time =
         exclusion == Exclusion::kSymlink ? TimePoint::max() : get_time() + kRetryExclusionTime;
     return true;
   }
-  if (call != walk.excluded_call) walk.exclusion_end_time = TimePoint::min();
-  return get_time() < walk.exclusion_end_time;
-}
-
-bool WalkTracker::is_at_last_name(const Walk& walk) {
-  return walk.name_index + 1 == walk.call.path.names.size();
+  if (call != state.excluded_call) state.exclusion_end_time = TimePoint::min();
+  return get_time() < state.exclusion_end_time;
 }
 
 bool WalkTracker::admits_caller(const Walk& walk, size_t name_index, const Attributes& directory) {
-  if (walk.call.kind != PathCallKind::kLookup && name_index + 1 == walk.call.path.names.size())
-    return may_change_names(walk.credentials, directory);
-  return has_permission(walk.credentials, directory, kExecuteAccess);
+  if (!changes_name(walk.call.kind) || name_index + 1 < walk.get_path().components.size())
+    return has_permission(walk.credentials, directory, kExecuteAccess);
+  // In a sticky directory, the kernel refuses some changes without a request.
+  return has_permission(walk.credentials, directory, kWriteAccess | kExecuteAccess) &&
+         (directory.mode & S_ISVTX) == 0;
 }
 
 std::optional<Attributes> WalkTracker::use_attributes(const Walk& walk, size_t name_index,
@@ -71,153 +76,216 @@ std::optional<Attributes> WalkTracker::use_attributes(const Walk& walk, size_t n
   return *directory;
 }
 
-Task<Result<std::optional<Attributes>>> WalkTracker::repeat_attributes(pid_t thread_id, Walk& walk) {
-  std::optional<Attributes> directory = use_attributes(walk, walk.name_index, walk.node_id);
-  // The id of a thread that was killed during its walk can be reused.
-  if (directory && get_permissions(*directory) == get_permissions(walk.directory) &&
-      get_time() - walk.step_time < kReplyDeliveryTime)
-    co_return directory;
-  const PathCall call = walk.call;
+// Answers another getattr of a directory that the walk has reached.
+WalkTracker::GetattrResult WalkTracker::repeat_attributes(Walk& walk, NodeId node_id) const {
+  std::optional<Attributes> directory = use_attributes(walk, walk.name_index, node_id);
+  // The shard checks the permissions of a change itself.
+  if (directory && !walk.must_be_repeated &&
+      (walk.stage == Stage::kFinished || get_permissions(*directory) == get_permissions(walk.directory)))
+    return directory;
   walk.stage = Stage::kUnknown;
-  if (std::exchange(walk.needs_validation, false) && co_await inspector_.inspect_path_call(thread_id) == call)
-    co_return Error{ErrorCode::kStalePath, "a directory of the path has changed during the walk"};
-  co_return std::optional<Attributes>();
+  if (!std::exchange(walk.needs_validation, false)) return std::optional<Attributes>();
+  return Error{ErrorCode::kStalePath, "a directory of the path has changed during the walk"};
 }
 
 void WalkTracker::add_step(Walk& walk, NodeId node_id, const Attributes& directory, std::string name) {
   walk.parent_node_id = std::exchange(walk.node_id, node_id);
   walk.directory = directory;
+  walk.dot_count = walk.get_path().components[walk.name_index].dot_count;
   walk.step_time = get_time();
   walk.steps.push_back({directory.inode_id, std::move(name), get_permissions(directory)});
-  if (is_at_last_name(walk)) walk.parent_id = directory.inode_id;
+  if (walk.call.kind != PathCallKind::kRename || walk.is_on_new_path || !walk.is_at_last_name()) return;
+  walk.source = {{node_id, walk.get_name()}};
+  if (walk.needs_validation && !RIDGE_IS_BUG_PLANTED("rename-source-not-validated"))
+    walk.source->assumed_path = walk.steps;
 }
 
 std::optional<Attributes> WalkTracker::begin_path(Walk& walk, NodeId node_id, InodeId inode_id) {
   walk.stage = Stage::kUnknown;
   walk.name_index = 0;
-  const PathCall::Path& path = walk.call.path;
-  if (path.start_id != inode_id || path.names.size() > kMaxPathStepCount ||
-      (inode_id != kRootInode && client_.get_role() == Role::kUser))
-    return std::nullopt;
+  walk.steps.clear();
+  walk.needs_validation = false;
+  const PathCall::Path& path = walk.get_path();
+  const bool is_start =
+      path.mount_root.empty() ? path.start_id == inode_id : nodes_.find_path(node_id) == path.mount_root;
+  if (!is_start || (inode_id != kRootInode && client_.get_role() == Role::kUser)) return std::nullopt;
   std::optional<Attributes> directory = use_attributes(walk, 0, node_id);
   if (!directory) return std::nullopt;
-  add_step(walk, node_id, *directory, {});
   walk.needs_validation = true;
+  add_step(walk, node_id, *directory, {});
   walk.stage = Stage::kSearched;
   return directory;
 }
 
-Task<Result<std::optional<Attributes>>> WalkTracker::handle_getattr(Thread thread, InodeId inode_id,
-                                                                    CredentialsReader read_credentials) {
-  const std::optional<Attributes> unknown;
-  if (client_.get_namespace().get_leases().is_enabled()) co_return unknown;
-  Stage stage = Stage::kUnknown;
-  if (Walk* walk = find_walk(thread.id)) {
-    stage = walk->stage;
-    const bool is_same_node = walk->node_id == thread.node_id;
-    // open(2) checks the write permission before the lookup that its create begins with.
-    const bool may_precede_create = is_same_node && walk->call.kind == PathCallKind::kCreate;
-    if ((stage == Stage::kEntered && is_same_node) ||
-        (stage == Stage::kSearched && may_precede_create && is_at_last_name(*walk))) {
-      walk->stage = Stage::kSearched;
-      co_return co_await repeat_attributes(thread.id, *walk);
-    }
-    // It does so also after the failed revalidation of a cached name, and then stays in the same directory.
-    if (stage == Stage::kFinished && may_precede_create && walk->needs_validation && walk->name_index > 0)
-      co_return unknown;
-    walk->needs_validation = false;
-    walk->stage = Stage::kUnknown;
-    if (std::exchange(walk->untracked_node_id, 0) == thread.node_id) co_return unknown;
+bool WalkTracker::is_getattr_expected(const Walk& walk, NodeId node_id) {
+  switch (walk.stage) {
+    case Stage::kEntered:
+      return node_id == walk.node_id;
+    case Stage::kSearched:
+      if (walk.dot_count > 0) return node_id == walk.node_id;
+      if (!walk.is_at_last_name()) return false;
+      if (walk.call.kind == PathCallKind::kRename) return !walk.is_on_new_path;
+      return walk.call.kind == PathCallKind::kCreate && !walk.may_create && node_id == walk.node_id;
+    case Stage::kFinished:
+      // The change must get the assumptions, so no other getattr may end the walk without an error.
+      if (walk.is_name_assumed_absent && walk.needs_validation) return true;
+      return !walk.checked_node_ids.empty() && node_id == walk.checked_node_ids.front();
+    case Stage::kFound:
+      return node_id == walk.found_node_id;
+    default:
+      return false;
   }
-  if (nodes_.find_attributes(thread.node_id) == nullptr) co_return unknown;
-  co_return co_await begin_call(thread, inode_id, stage, std::move(read_credentials));
 }
 
-Task<std::optional<Attributes>> WalkTracker::begin_call(Thread thread, InodeId inode_id, Stage stage,
-                                                        CredentialsReader read_credentials) {
+// For a getattr that is_getattr_expected().
+WalkTracker::GetattrResult WalkTracker::continue_call(ThreadState& state, NodeId node_id, InodeId inode_id) {
+  Walk& walk = state.walk;
+  if (walk.stage == Stage::kFound) return repeat_found_attributes(state);
+  if (walk.stage == Stage::kEntered) {
+    walk.stage = Stage::kSearched;
+  } else if (walk.stage == Stage::kFinished) {
+    std::vector<NodeId>& node_ids = walk.checked_node_ids;
+    walk.must_be_repeated |= node_ids.empty() || node_ids.front() != node_id;
+    if (!node_ids.empty()) node_ids.erase(node_ids.begin());
+  } else if (walk.dot_count > 0) {
+    --walk.dot_count;
+  } else if (walk.call.kind == PathCallKind::kRename) {
+    walk.is_on_new_path = true;
+    return begin_path(walk, node_id, inode_id);
+  } else {
+    // lookup_open() makes this check only if it has no valid entry, and no security module has refused.
+    walk.may_create = true;
+  }
+  return repeat_attributes(walk, node_id);
+}
+
+Task<WalkTracker::GetattrResult> WalkTracker::handle_getattr(Thread thread, InodeId inode_id,
+                                                             CredentialsReader read_credentials) {
+  if (client_.get_namespace().get_leases().is_enabled()) co_return std::optional<Attributes>();
+  if (ThreadState* state = find_state(thread.id)) {
+    const bool is_expected = is_getattr_expected(state->walk, thread.node_id);
+    // No call ends between the lookup of a directory and its getattr.
+    if (is_expected && state->walk.stage == Stage::kEntered &&
+        get_time() - state->walk.step_time < kMaxStepTime)
+      co_return continue_call(*state, thread.node_id, inode_id);
+    if (is_expected || state->walk.source) {
+      const uint64_t register_hash = state->walk.call.register_hash;
+      const bool is_same_call = co_await inspector_.read_register_hash(thread.id) == register_hash;
+      state = &get_state(thread.id);
+      if (is_same_call && is_getattr_expected(state->walk, thread.node_id))
+        co_return continue_call(*state, thread.node_id, inode_id);
+      if (!is_same_call) state->walk.source.reset();
+    }
+    state->walk.needs_validation = false;
+    state->walk.stage = Stage::kUnknown;
+    if (std::exchange(state->untracked_node_id, 0) == thread.node_id || state->walk.source)
+      co_return std::optional<Attributes>();
+  }
+  if (nodes_.find_attributes(thread.node_id) == nullptr) co_return std::optional<Attributes>();
+  co_return co_await begin_call(thread, inode_id, std::move(read_credentials));
+}
+
+Task<WalkTracker::GetattrResult> WalkTracker::begin_call(Thread thread, InodeId inode_id,
+                                                         CredentialsReader read_credentials) {
   std::optional<PathCall> call = co_await inspector_.inspect_path_call(thread.id);
   std::optional<Credentials> credentials = call ? read_credentials() : std::nullopt;
-  Walk& walk = get_walk(thread.id);
-  if (!credentials) co_return std::nullopt;
+  if (!credentials) co_return std::optional<Attributes>();
+  ThreadState& state = get_state(thread.id);
+  evaluate_create(state);
+  state.walk = {};
+  if (is_excluded(state, *call) || !can_follow(*call)) co_return std::optional<Attributes>();
+  state.walk.call = std::move(*call);
+  state.walk.credentials = std::move(*credentials);
+  co_return begin_path(state.walk, thread.node_id, inode_id);
+}
 
-  if (is_excluded(walk, *call)) co_return std::nullopt;
-  walk.credentials = std::move(*credentials);
-  // The check of the write permission before a change, which the shard repeats.
-  if (stage == Stage::kFinished && *call == walk.call && call->kind != PathCallKind::kLookup &&
-      walk.parent_id == inode_id) {
-    walk.stage = Stage::kFinished;
-    co_return use_attributes(walk, walk.call.path.names.size() - 1, thread.node_id);
-  }
-  walk.call = std::move(*call);
-  walk.steps.clear();
-  walk.parent_id = {};
-  walk.needs_validation = false;
-  co_return begin_path(walk, thread.node_id, inode_id);
+std::optional<Attributes> WalkTracker::find_next_directory(const Walk& walk, const Link& link) const {
+  // The kernel would move a directory back to an outdated name, and a failed validation does not undo that.
+  const std::optional<NodeId> node_id = nodes_.find_node({walk.node_id, link.name});
+  if (!node_id || client_.get_namespace().get_directories().find_directory(link.directory_id, link.name) !=
+                      nodes_.get_inode_id(*node_id))
+    return std::nullopt;
+  return use_attributes(walk, walk.name_index + 1, *node_id);
 }
 
 WalkTracker::LookupPlan WalkTracker::begin_lookup(Thread thread, const Link& link) {
-  Walk* walk = find_walk(thread.id);
-  if (walk == nullptr) return {};
+  ThreadState* state = find_state(thread.id);
+  if (state == nullptr) return {};
+  Walk& walk = state->walk;
   // The kernel repeats a lookup that has invalidated a cached name.
-  if (walk->stage == Stage::kEntered && walk->parent_node_id == thread.node_id &&
-      walk->steps.back().name == link.name) {
-    walk->steps.pop_back();
-    --walk->name_index;
-    walk->node_id = thread.node_id;
-    walk->stage = Stage::kSearched;
+  if (walk.stage == Stage::kEntered && walk.parent_node_id == thread.node_id &&
+      walk.steps.back().name == link.name) {
+    walk.steps.pop_back();
+    --walk.name_index;
+    walk.node_id = thread.node_id;
+    walk.stage = Stage::kSearched;
+  } else if (walk.stage == Stage::kFound) {
+    walk.stage = Stage::kFinished;
   }
-  const bool is_searched = walk->stage == Stage::kSearched;
-  if (is_searched && is_at_last_name(*walk)) {
-    walk->stage = Stage::kFinished;
-  } else if (is_searched && walk->node_id == thread.node_id &&
-             walk->call.path.names[walk->name_index] == link.name) {
-    walk->stage = Stage::kLookingUp;
-    const std::optional<InodeId> inode_id =
-        client_.get_namespace().get_directories().find_directory(link.directory_id, link.name);
-    // The kernel would move a directory back to an outdated name, and a failed validation does not undo that.
-    const std::optional<NodeId> node_id = nodes_.find_node({thread.node_id, link.name});
-    const bool is_in_kernel = node_id && nodes_.get_inode_id(*node_id) == inode_id;
-    if (auto directory =
-            is_in_kernel ? use_attributes(*walk, walk->name_index + 1, *node_id) : std::nullopt) {
-      walk->needs_validation = !RIDGE_IS_BUG_PLANTED("cached-directory-not-validated");
-      return {.directory = directory};
-    }
-  } else if (walk->stage != Stage::kFinished) {
-    walk->stage = Stage::kUnknown;
+  LookupPlan plan;
+  const NodeLink node_link{thread.node_id, link.name};
+  if (walk.stage == Stage::kSearched && !walk.is_at_last_name() && walk.node_id == thread.node_id &&
+      walk.get_name() == link.name) {
+    walk.stage = Stage::kLookingUp;
+    plan.directory = find_next_directory(walk, link);
+    if (plan.directory) walk.needs_validation = !RIDGE_IS_BUG_PLANTED("cached-directory-not-validated");
+  } else if (walk.source && walk.source->link == node_link) {
+    begin_source_lookup(walk, plan);
+  } else if (is_last_name(walk, node_link)) {
+    begin_last_lookup(*state, node_link, plan);
+  } else if (walk.stage != Stage::kFinished) {
+    walk.stage = Stage::kUnknown;
   }
-  return {.assumed_path = walk->needs_validation ? walk->steps : std::vector<PathStep>(),
-          .is_last_name = walk->stage == Stage::kFinished && walk->node_id == thread.node_id &&
-                          walk->call.path.names.back() == link.name};
+  if (walk.stage != Stage::kUnknown) plan.call = &walk.call;
+  if (walk.needs_validation && !plan.directory && !plan.file_id && !plan.is_absent)
+    plan.assumed_path = walk.steps;
+  return plan;
 }
 
-void WalkTracker::finish_lookup(pid_t thread_id, const Result<InodeReply>& reply) {
+void WalkTracker::finish_lookup(Thread thread, std::string_view name, Result<InodeReply>& reply) {
   if (client_.get_namespace().get_leases().is_enabled()) return;
+  const NodeLink link{thread.node_id, name};
+  created_files_.erase(link);
   // The kernel then walks the link's target, which is not in the call.
   if (reply && reply->attributes.type == FileType::kSymlink)
-    get_walk(thread_id).next_exclusion = Exclusion::kSymlink;
-  Walk* walk = find_walk(thread_id);
-  if (walk == nullptr) return;
+    get_state(thread.id).next_exclusion = Exclusion::kSymlink;
+  ThreadState* state = find_state(thread.id);
+  const bool is_known_read =
+      state != nullptr && state->walk.stage != Stage::kUnknown && !changes_name(state->walk.call.kind);
+  if (reply || !is_known_read) nodes_.record_name(link);
+  if (state == nullptr) return;
+  Walk& walk = state->walk;
   // After another error of a revalidation, the kernel looks the name up again in the same directory.
-  if (reply || reply.has_error_code(ErrorCode::kNotFound)) walk->needs_validation = false;
+  if (reply || reply.has_error_code(ErrorCode::kNotFound))
+    walk.needs_validation = walk.must_be_repeated = false;
   if (!reply && is_shard_outage(reply.error().code))
-    client_.get_namespace().get_directories().erase_path(walk->steps);
-  if (walk->stage == Stage::kLookingUp && (!reply || reply->attributes.type != FileType::kDirectory))
-    walk->stage = Stage::kUnknown;
+    client_.get_namespace().get_directories().erase_path(walk.steps);
+  if (walk.stage == Stage::kLookingUp && (!reply || reply->attributes.type != FileType::kDirectory))
+    walk.stage = Stage::kUnknown;
+  if (walk.stage != Stage::kFinished || !is_last_name(walk, link)) return;
+  // The kernel does not repeat this call after ESTALE from its last lookup, but does from the next check.
+  if (walk.call.kind == PathCallKind::kMake && reply.has_error_code(ErrorCode::kStalePath)) {
+    walk.is_name_assumed_absent = walk.must_be_repeated = true;
+    reply = make_not_found_error(name);
+  }
+  expect_checks(walk, reply.has_value());
 }
 
 void WalkTracker::enter_directory(pid_t thread_id, NodeId node_id, const Attributes& attributes) {
-  Walk* walk = find_walk(thread_id);
-  if (walk == nullptr) return;
-  walk->untracked_node_id = walk->stage == Stage::kUnknown ? node_id : 0;
-  if (walk->stage != Stage::kLookingUp) return;
-  const std::string& name = walk->call.path.names[walk->name_index++];
-  add_step(*walk, node_id, attributes, name);
-  walk->stage = admits_caller(*walk, walk->name_index, attributes) ? Stage::kEntered : Stage::kUnknown;
+  ThreadState* state = find_state(thread_id);
+  if (state == nullptr) return;
+  Walk& walk = state->walk;
+  state->untracked_node_id = walk.stage == Stage::kUnknown ? node_id : 0;
+  if (walk.stage != Stage::kLookingUp) return expect_getattr(walk, node_id, attributes);
+  std::string name = walk.get_name();
+  ++walk.name_index;
+  add_step(walk, node_id, attributes, std::move(name));
+  walk.stage = admits_caller(walk, walk.name_index, attributes) ? Stage::kEntered : Stage::kUnknown;
 }
 
 void WalkTracker::exclude_retry(pid_t thread_id) {
-  Walk& walk = get_walk(thread_id);
-  if (walk.next_exclusion == Exclusion::kNone) walk.next_exclusion = Exclusion::kRetry;
+  ThreadState& state = get_state(thread_id);
+  if (state.next_exclusion == Exclusion::kNone) state.next_exclusion = Exclusion::kRetry;
 }
 
 }  // namespace ridge

@@ -7,18 +7,19 @@
 #include <vector>
 
 #include "client/client.h"
+#include "vfs/bounded_cache.h"
 #include "vfs/caller_inspector.h"
 #include "vfs/directory_nodes.h"
 
 namespace ridge {
 
-// Follows the kernel's path walk in each thread, and answers the requests for intermediate directories from
-// memory (journal/471-path-walks-in-the-mount.md).
+// Follows the kernel's requests for each thread's PathCall, and answers all but one of them from memory
+// (journal/471-path-walks-in-the-mount.md, journal/491-one-request-for-a-call.md).
 //
 // For each directory the kernel sends a getattr, which checks the search permission, and then the lookup of
-// the next name. A walk is followed only in a PathCall, so it ends in the lookup of a last component. The
-// first lookup that goes to a shard carries the directories before it. If one is outdated, the kernel gets
-// ESTALE and repeats the call, which then uses no memory.
+// the next name. The first request that goes to a shard carries the directories before it. That is the lookup
+// of the last name, or the change that follows it. If a directory is outdated, the kernel gets ESTALE and
+// repeats the call, which then uses no memory.
 class WalkTracker {
  public:
   // The sender of a request.
@@ -28,27 +29,49 @@ class WalkTracker {
   };
 
   struct LookupPlan {
-    std::optional<Attributes> directory;  // The reply, if it comes from memory.
-    std::vector<PathStep> assumed_path;   // For the shard otherwise.
-    bool is_last_name = false;            // It is known to be the last component of the call's path.
+    // At most one of these three is set. It is the reply, and no shard is asked.
+    std::optional<Attributes> directory;
+    std::optional<InodeId> file_id;  // The source of a rename. The kernel must discard its attributes.
+    bool is_absent = false;
+
+    std::vector<PathStep> assumed_path;  // For the shard.
+    const PathCall* call = nullptr;      // If it is known. It is valid until the next suspension.
+    bool is_last_name = false;           // The name is the last component, and no slash follows it.
+  };
+
+  // What the replies to a call's earlier requests have assumed.
+  struct Assumptions {
+    std::vector<PathStep> path;
+    bool is_name_absent = false;
   };
 
   // Returns nullopt if the thread no longer waits for the reply.
   using CredentialsReader = std::function<std::optional<Credentials>()>;
+  // Nullopt if a shard has to be asked.
+  using GetattrResult = Result<std::optional<Attributes>>;
 
-  WalkTracker(Client& client, CallerInspector& inspector, const DirectoryNodes& nodes)
+  WalkTracker(Client& client, CallerInspector& inspector, DirectoryNodes& nodes)
       : client_(client), inspector_(inspector), nodes_(nodes) {}
 
-  // Call it for each getattr. Returns the reply if the request is a permission check that memory can answer.
-  // Returns kStalePath if the kernel must not check the directory, because it has reached it from memory.
-  Task<Result<std::optional<Attributes>>> handle_getattr(Thread thread, InodeId inode_id,
-                                                         CredentialsReader read_credentials);
-  // The next three are only for a thread that still waits for the reply.
-  // Call it for each lookup, and finish_lookup() with the result of a shard.
+  // The functions with a thread are only for one that still waits for the reply.
+
+  // Call it for each getattr. Returns the reply if the request is a permission check that memory can answer,
+  // or follows the lookup of the same call. Returns kStalePath if the kernel must not check a directory,
+  // because it has reached it from memory.
+  Task<GetattrResult> handle_getattr(Thread thread, InodeId inode_id, CredentialsReader read_credentials);
+  // Call it for each lookup, and finish_lookup() with the result of a shard, which it may replace.
   LookupPlan begin_lookup(Thread thread, const Link& link);
-  void finish_lookup(pid_t thread_id, const Result<InodeReply>& reply);
+  void finish_lookup(Thread thread, std::string_view name, Result<InodeReply>& reply);
   // Call it before each reply that names a directory as `node_id`.
   void enter_directory(pid_t thread_id, NodeId node_id, const Attributes& attributes);
+  // Call it with the attributes in the reply to the lookup of anything else.
+  void record_file(pid_t thread_id, const Attributes& attributes);
+  // Call it for each request that changes a name. The shard has to confirm the result.
+  Assumptions begin_change(pid_t thread_id);
+  // Call it when the open that has created a file succeeds.
+  void record_created_file(pid_t thread_id, InodeId inode_id);
+  // For an opendir. Returns the attributes if the lookup of the same call has shown that the caller may read.
+  std::optional<Attributes> take_opened_directory(Thread thread);
 
   // Call it when the thread gets ESTALE. The kernel repeats a call only once.
   void exclude_retry(pid_t thread_id);
@@ -62,47 +85,99 @@ class WalkTracker {
     kSearched,   // Its attributes. The lookup of the name at `name_index` follows.
     kLookingUp,  // Nothing yet about that name, which is not the last.
     kFinished,   // The lookup of a last component has begun.
+    kFound,      // The inode of `found_node_id`. Its getattr follows.
+    kOpening,    // The attributes of that directory. Its opendir follows.
   };
 
+  // The directory that the first path of a rename has reached. The kernel keeps it if it repeats the walk of
+  // the second path, so only the lookup of the source can validate `assumed_path`.
+  struct RenameSource {
+    NodeLink link;
+    std::vector<PathStep> assumed_path;
+  };
+
+  // The state of one call.
   struct Walk {
+    const PathCall::Path& get_path() const { return is_on_new_path ? call.new_path : call.path; }
+    const std::string& get_name() const { return get_path().components[name_index].name; }
+    bool is_at_last_name() const { return name_index + 1 == get_path().components.size(); }
+
     PathCall call;
     Credentials credentials;
     Stage stage = Stage::kUnknown;
+    bool is_on_new_path = false;
     size_t name_index = 0;
+    uint32_t dot_count = 0;  // Of the getattr requests for "." that precede the next lookup.
     NodeId parent_node_id = 0;
     NodeId node_id = 0;
-    NodeId untracked_node_id = 0;  // A lookup has just returned it, so its getattr begins no call.
     Attributes directory;
     TimePoint step_time;
     std::vector<PathStep> steps;
-    bool needs_validation = false;  // One of `steps` is from memory.
-    InodeId parent_id{};            // Of the last component, once the walk has reached it.
+    bool needs_validation = false;  // A reply came from memory, and no shard has confirmed `steps` since.
+
+    std::optional<RenameSource> source;  // Until its lookup.
+    NodeId source_node_id = 0;           // From its lookup on.
+    // The directories whose write permission the kernel checks next, in that order.
+    std::vector<NodeId> checked_node_ids;
+    bool may_create = false;  // The kernel has no entry of the name, and has permitted its create.
+    bool is_name_assumed_absent = false;
+    bool must_be_repeated = false;  // A refusal of `steps` was reported as ENOENT.
+    bool is_creating = false;       // Its create has begun.
+    NodeId found_node_id = 0;
+    Attributes found_attributes;
+  };
+
+  struct ThreadState {
+    Walk walk;
+    NodeId untracked_node_id = 0;  // A lookup has just returned it, so its getattr begins no call.
 
     // The next inspection finds the call that must use no memory.
     Exclusion next_exclusion = Exclusion::kNone;
     PathCall excluded_call;
     TimePoint exclusion_end_time = TimePoint::min();
+
+    // An open with O_CREAT is expected to create its file after enough in a row of the same program have.
+    uint64_t create_program_counter = 0;
+    uint32_t create_count = 0;
+    uint32_t min_create_count = 1;
+    bool is_create_unconfirmed = false;
   };
 
-  Walk* find_walk(pid_t thread_id);
-  Walk& get_walk(pid_t thread_id);
-  static bool is_excluded(Walk& walk, const PathCall& call);
-  static bool is_at_last_name(const Walk& walk);
+  // walk_tracker.cc: the directories.
+  ThreadState* find_state(pid_t thread_id);
+  ThreadState& get_state(pid_t thread_id);
+  static bool is_excluded(ThreadState& state, const PathCall& call);
   // True if the kernel's checks of the directory, from which the lookup at `name_index` starts, will pass.
   static bool admits_caller(const Walk& walk, size_t name_index, const Attributes& directory);
   static void add_step(Walk& walk, NodeId node_id, const Attributes& directory, std::string name);
-  std::optional<Attributes> begin_path(Walk& walk, NodeId node_id, InodeId inode_id);
+  static bool is_getattr_expected(const Walk& walk, NodeId node_id);
   std::optional<Attributes> use_attributes(const Walk& walk, size_t name_index, NodeId node_id) const;
-  Task<Result<std::optional<Attributes>>> repeat_attributes(pid_t thread_id, Walk& walk);
-  Task<std::optional<Attributes>> begin_call(Thread thread, InodeId inode_id, Stage stage,
-                                             CredentialsReader read_credentials);
+  GetattrResult repeat_attributes(Walk& walk, NodeId node_id) const;
+  GetattrResult continue_call(ThreadState& state, NodeId node_id, InodeId inode_id);
+  Task<GetattrResult> begin_call(Thread thread, InodeId inode_id, CredentialsReader read_credentials);
+  std::optional<Attributes> begin_path(Walk& walk, NodeId node_id, InodeId inode_id);
+  std::optional<Attributes> find_next_directory(const Walk& walk, const Link& link) const;
+
+  // walk_last_names.cc
+  static void evaluate_create(ThreadState& state);
+  static bool is_last_name(const Walk& walk, const NodeLink& link);
+  static void expect_checks(Walk& walk, bool is_found);
+  void begin_source_lookup(Walk& walk, LookupPlan& plan);
+  void begin_last_lookup(ThreadState& state, const NodeLink& link, LookupPlan& plan);
+  static void expect_getattr(Walk& walk, NodeId node_id, const Attributes& attributes);
+  GetattrResult repeat_found_attributes(ThreadState& state) const;
 
   Client& client_;
   CallerInspector& inspector_;
-  const DirectoryNodes& nodes_;
-  // A running thread's walk is never evicted, because it may await its validation.
-  absl::node_hash_map<pid_t, Walk> walks_;
-  size_t max_walk_count_ = 0;
+  DirectoryNodes& nodes_;
+  // The files that the kernel has had no lookup of since their create.
+  BoundedCache<NodeLink, InodeId> created_files_;
+  // A running thread's state is never evicted, because its walk may await its validation.
+  absl::node_hash_map<pid_t, ThreadState> states_;
+  size_t max_state_count_ = 0;
 };
+
+// It ignores capabilities, so the kernel may allow more.
+bool has_permission(const Credentials& user, const Attributes& directory, AccessMask access);
 
 }  // namespace ridge

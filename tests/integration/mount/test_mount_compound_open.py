@@ -59,7 +59,7 @@ def own_mount(start_cluster: Callable[..., Cluster]) -> Path:
 
 
 @pytest.mark.parametrize("is_create_split", [False, True])
-def test_new_file_costs_a_lookup_a_create_and_a_commit(own_mount: Path, is_create_split: bool) -> None:
+def test_new_file_costs_a_create_and_a_commit(own_mount: Path, is_create_split: bool) -> None:
     def write_file(name: str) -> None:
         with open_descriptor(own_mount / name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC) as descriptor:
             os.write(descriptor, b"first")
@@ -69,9 +69,7 @@ def test_new_file_costs_a_lookup_a_create_and_a_commit(own_mount: Path, is_creat
     if is_create_split:
         create_concurrently(own_mount)
     counts = count_requests(own_mount, write_file)
-    # Before a create, the kernel checks the directory's permissions once more.
-    assert counts.pop("get_inode", 0) <= 1
-    assert counts == {"lookup": 1, "create": 1, "other": 1}
+    assert counts == {"create": 1, "other": 1}
     assert (own_mount / "file-0").read_bytes() == b"firstsecond"
 
 

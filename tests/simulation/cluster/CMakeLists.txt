@@ -174,6 +174,8 @@ ridge_add_planted_bug_test(writer-resync-ignores-later-writes "stale read|two ve
 
 # Past bugs of the mount.
 ridge_add_planted_bug_test(cached-directory-not-validated "stale path" --mounts)
+ridge_add_planted_bug_test(change-omits-assumed-path "stale path" --mounts)
+ridge_add_planted_bug_test(rename-source-not-validated "stale path" --mounts)
 ridge_add_planted_bug_test(directory-permissions-not-refreshed "stale mode" --mounts)
 ridge_add_planted_bug_test(link-lowers-kernel-size "stale size" --mounts)
 ridge_add_planted_bug_test(mapping-ends-before-fstat-size "stale size" --mounts)

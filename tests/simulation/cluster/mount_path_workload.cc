@@ -22,7 +22,9 @@ constexpr size_t kRecentStateCount = 3;
 constexpr int kInitialChangeCount = 8;
 
 struct Tree {
-  std::string format_path(const TreePath& path) const { return name + "/" + absl::StrJoin(path, "/"); }
+  std::string format_path(const TreePath& path) const {
+    return name + "/" + absl::StrJoin(path, draw_boolean(0.1) ? "/./" : "/");
+  }
 
   std::string name;
   // By the index of the node. A node is absent until its create has returned.
@@ -103,7 +105,9 @@ Task<Status> change_through_mount(kernel::Thread& thread, Tree& tree, const Tree
   } else {
     const int flags = O_WRONLY | O_CREAT | (state.find_node(change.path) || draw_boolean(0.5) ? O_EXCL : 0);
     RIDGE_CO_ASSIGN(kernel::File file, co_await thread.open(path, flags, change.mode));
-    RIDGE_CO_TRY(co_await thread.close(std::move(file)));
+    // A stat would keep a later rename from using the result of this create.
+    tree.inode_ids[state.nodes.size()] = file.entry->inode->attributes.inode_id;
+    co_return co_await thread.close(std::move(file));
   }
   RIDGE_CO_ASSIGN(const Attributes attributes, co_await thread.stat(path));
   tree.inode_ids[state.nodes.size()] = attributes.inode_id;

@@ -43,10 +43,11 @@ class SimulatedInspector final : public CallerInspector {
   Task<bool> is_lookup_retried(pid_t thread_id) override {
     co_return get_call(thread_id).kind == kStat || get_call(thread_id).kind == kOpen;
   }
-  // All calls have the same registers, which is the worst case.
+  Task<uint64_t> read_register_hash(pid_t thread_id) override { co_return get_call(thread_id).register_hash; }
   Task<std::optional<OpenCall>> inspect_open_call(pid_t thread_id) override {
     const SystemCall call = get_call(thread_id);
-    co_return call.kind == kOpen ? std::optional(OpenCall{call.open_flags}) : std::nullopt;
+    co_return call.kind == kOpen ? std::optional(OpenCall{call.open_flags, call.register_hash})
+                                 : std::nullopt;
   }
   Task<CreateCall> inspect_create_call(pid_t thread_id) override;
   Task<std::optional<PathCall>> inspect_path_call(pid_t thread_id) override {

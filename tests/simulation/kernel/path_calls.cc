@@ -10,13 +10,31 @@ using enum SystemCall::Kind;
 
 namespace {
 
-// ProcInspector::inspect_path_call().
-std::optional<PathCall> describe_path_call(PathCallKind kind, const std::string& path,
-                                           bool ends_at_parent = false) {
-  PathCall call{kind, {kRootInode, absl::StrSplit(path, '/', absl::SkipEmpty())}};
-  if (path.ends_with('/') || std::ranges::count(call.path.names, ".") > 0) return std::nullopt;
-  if (ends_at_parent) call.path.names.pop_back();
-  return call.path.names.empty() ? std::nullopt : std::optional(call);
+std::optional<PathCall::Path> parse_path(const std::string& text) {
+  PathCall::Path path{kRootInode};
+  uint32_t dot_count = 0;
+  for (const std::vector<std::string> names = absl::StrSplit(text, '/'); const std::string& name : names) {
+    if (name.empty()) return std::nullopt;
+    if (name == ".") {
+      ++dot_count;
+    } else {
+      path.components.push_back({name, std::exchange(dot_count, 0)});
+    }
+  }
+  return dot_count > 0 ? std::nullopt : std::optional(path);
+}
+
+// ProcInspector::inspect_path_call(). `new_path` is that of a rename.
+SystemCall describe_call(SystemCall call, PathCallKind kind, const std::string& path,
+                         const std::string& new_path = "") {
+  // All calls of one kind have the same registers, which is the worst case.
+  call.register_hash = 1 + static_cast<uint64_t>(kind) + (static_cast<uint64_t>(call.kind) << 8) +
+                       (static_cast<uint64_t>(call.open_flags) << 16);
+  const std::optional<PathCall::Path> first = parse_path(path);
+  const std::optional<PathCall::Path> second =
+      kind == PathCallKind::kRename ? parse_path(new_path) : PathCall::Path();
+  if (first && second) call.path_call = {kind, *first, *second, call.open_flags, call.register_hash};
+  return call;
 }
 
 }  // namespace
@@ -34,8 +52,9 @@ std::invoke_result_t<Function, Thread&, Arguments&...> Thread::run_with_retry(Sy
 }
 
 Task<Result<Attributes>> Thread::stat(std::string path, bool should_synchronize) {
-  return run_with_retry({kStat, 0, describe_path_call(PathCallKind::kLookup, path)}, &Thread::try_stat, path,
-                        should_synchronize);
+  return run_with_retry(
+      describe_call({kStat}, should_synchronize ? PathCallKind::kStat : PathCallKind::kLookup, path),
+      &Thread::try_stat, path, should_synchronize);
 }
 
 Task<Result<Attributes>> Thread::try_stat(const std::string& path, bool should_synchronize) {
@@ -45,8 +64,7 @@ Task<Result<Attributes>> Thread::try_stat(const std::string& path, bool should_s
 }
 
 Task<Status> Thread::access(std::string path, uint32_t mask) {
-  return run_with_retry({kAccess, 0, describe_path_call(PathCallKind::kLookup, path)}, &Thread::try_access,
-                        path, mask);
+  return run_with_retry(describe_call({kAccess}, PathCallKind::kStat, path), &Thread::try_access, path, mask);
 }
 
 Task<Status> Thread::try_access(const std::string& path, uint32_t mask) {
@@ -55,8 +73,7 @@ Task<Status> Thread::try_access(const std::string& path, uint32_t mask) {
 }
 
 Task<Status> Thread::chmod(std::string path, uint32_t mode) {
-  return run_with_retry({.path_call = describe_path_call(PathCallKind::kLookup, path)}, &Thread::try_chmod,
-                        path, mode);
+  return run_with_retry(describe_call({}, PathCallKind::kLookup, path), &Thread::try_chmod, path, mode);
 }
 
 Task<Status> Thread::try_chmod(const std::string& path, uint32_t mode) {
@@ -66,9 +83,7 @@ Task<Status> Thread::try_chmod(const std::string& path, uint32_t mode) {
 }
 
 Task<Status> Thread::mkdir(std::string path, uint32_t mode) {
-  return run_with_retry(
-      {.path_call = describe_path_call(PathCallKind::kLookup, path, /*ends_at_parent=*/true)},
-      &Thread::try_mkdir, path, mode);
+  return run_with_retry(describe_call({}, PathCallKind::kMake, path), &Thread::try_mkdir, path, mode);
 }
 
 Task<Status> Thread::try_mkdir(const std::string& path, uint32_t mode) {
@@ -106,13 +121,13 @@ Task<Status> Thread::try_link(const std::string& path, const std::string& new_pa
 }
 
 Task<Status> Thread::unlink(std::string path) {
-  return run_with_retry({.path_call = describe_path_call(PathCallKind::kRemove, path)}, &Thread::try_remove,
-                        path, /*is_directory=*/false);
+  return run_with_retry(describe_call({}, PathCallKind::kRemove, path), &Thread::try_remove, path,
+                        /*is_directory=*/false);
 }
 
 Task<Status> Thread::rmdir(std::string path) {
-  return run_with_retry({.path_call = describe_path_call(PathCallKind::kRemove, path)}, &Thread::try_remove,
-                        path, /*is_directory=*/true);
+  return run_with_retry(describe_call({}, PathCallKind::kRemove, path), &Thread::try_remove, path,
+                        /*is_directory=*/true);
 }
 
 Task<Status> Thread::try_remove(const std::string& path, bool is_directory) {
@@ -133,13 +148,16 @@ Task<Status> Thread::try_remove(const std::string& path, bool is_directory) {
 }
 
 Task<Status> Thread::rename(std::string path, std::string new_path) {
-  return run_with_retry({}, &Thread::try_rename, std::move(path), std::move(new_path));
+  return run_with_retry(describe_call({}, PathCallKind::kRename, path, new_path), &Thread::try_rename, path,
+                        new_path);
 }
 
 // lock_rename().
 Task<Status> Thread::try_rename(const std::string& path, const std::string& new_path) {
-  RIDGE_CO_ASSIGN(const Name source, co_await walk_to_parent(path));
-  RIDGE_CO_ASSIGN(const Name destination, co_await walk_to_parent(new_path));
+  may_retry_ = false;
+  RIDGE_CO_ASSIGN(const Name source, co_await walk_to_parent_with_retry(path));
+  RIDGE_CO_ASSIGN(const Name destination, co_await walk_to_parent_with_retry(new_path));
+  may_retry_ = true;
   Entry* first = source.parent.get();
   Entry* second = destination.parent.get();
   std::vector<Semaphore::Permit> locks;
@@ -182,8 +200,8 @@ Task<Status> Thread::rename_locked(const Name& source, const Name& destination) 
 }
 
 Task<Result<File>> Thread::open(std::string path, int flags, uint32_t mode) {
-  const PathCallKind kind = (flags & O_CREAT) != 0 ? PathCallKind::kCreate : PathCallKind::kLookup;
-  return run_with_retry({kOpen, flags, describe_path_call(kind, path)}, &Thread::try_open, path, flags, mode);
+  const PathCallKind kind = (flags & O_CREAT) != 0 ? PathCallKind::kCreate : PathCallKind::kOpen;
+  return run_with_retry(describe_call({kOpen, flags}, kind, path), &Thread::try_open, path, flags, mode);
 }
 
 Task<Result<File>> Thread::try_open(const std::string& path, int flags, uint32_t mode) {

@@ -109,6 +109,13 @@ Task<Result<Thread::Name>> Thread::walk_to_parent(const std::string& path) {
   co_return name;
 }
 
+// filename_parentat(). It matters only for a call with two paths.
+Task<Result<Thread::Name>> Thread::walk_to_parent_with_retry(const std::string& path) {
+  Result<Name> name = co_await walk_to_parent(path);
+  if (name.has_error_code(ErrorCode::kStaleHandle)) name = co_await walk_to_parent(path);
+  co_return name;
+}
+
 Task<Result<std::shared_ptr<Entry>>> Thread::walk_path(const std::string& path) {
   RIDGE_CO_ASSIGN(const Name name, co_await walk_to_parent(path));
   co_return co_await look_up_name(name);

@@ -16,6 +16,7 @@ struct SystemCall {
 
   Kind kind = Kind::kOther;
   int open_flags = 0;
+  uint64_t register_hash = 0;
   std::optional<PathCall> path_call;
 };
 
@@ -99,6 +100,7 @@ class Thread {
   Task<Result<std::shared_ptr<Entry>>> look_up_locked(const Name& name);
   Task<Result<std::shared_ptr<Entry>>> look_up_name(const Name& name);
   Task<Result<Name>> walk_to_parent(const std::string& path);
+  Task<Result<Name>> walk_to_parent_with_retry(const std::string& path);
   Task<Result<std::shared_ptr<Entry>>> walk_path(const std::string& path);
   Task<Result<std::shared_ptr<Entry>>> add_entry(const Name& name, const Reply& reply,
                                                  uint64_t request_version = Cache::kForcedVersion);
