@@ -41,16 +41,17 @@ Task<Result<InodeId>> LinkResolver::resolve_directory(Credentials credentials, R
     return names_.lookup_entry(user, link.directory_id, std::move(link.name));
   };
   const std::string_view path = std::string_view(key.second).substr(0, key.second.size() - 1);
-  if (const auto entry = co_await run_on_assumed_link<InodeReply>(names_, credentials, path, look_up)) {
+  const auto entry = co_await run_on_assumed_link<InodeReply>(names_, credentials, path, look_up);
+  if (entry && !entry->has_error_code(ErrorCode::kPermissionDenied)) {
     RIDGE_CO_TRY(*entry);
     if ((*entry)->attributes.type == FileType::kDirectory) co_return (*entry)->attributes.inode_id;
   }
   RIDGE_CO_ASSIGN(const std::optional<InodeId> directory_id,
                   co_await walk_directories(credentials, key.second));
   if (directory_id) co_return *directory_id;
-  // The path ends in '/', so the result is a directory.
-  RIDGE_CO_ASSIGN(const InodeReply reply, co_await resolve_path(names_, std::move(credentials), key.second));
-  co_return reply.attributes.inode_id;
+  // resolve_parent() does not look up the last name. Its errors name a directory that denies the search.
+  RIDGE_CO_ASSIGN(const Link link, co_await resolve_parent(names_, std::move(credentials), key.second + '_'));
+  co_return link.directory_id;
 }
 
 // Returns nullopt if a component is anything but the name of a directory that the caller may look up.
