@@ -3,16 +3,12 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 
 #include <algorithm>
 #include <array>
-#include <climits>
 #include <cstdio>
-#include <cstring>
 #include <span>
 
-#include "fuse/isolated_thread.h"
 #include "fuse/proc_inspector.h"
 #include "fuse/system_call.h"
 
@@ -49,7 +45,14 @@ constexpr auto kSignatures = std::to_array<CallSignature>({
     {SYS_lgetxattr},
     {SYS_listxattr},
     {SYS_llistxattr},
-    {SYS_unlinkat, kRemove, 1, true},
+    {SYS_setxattr},
+    {SYS_lsetxattr},
+    {SYS_removexattr},
+    {SYS_lremovexattr},
+    {SYS_statfs},
+    {SYS_chdir},
+    {SYS_unlinkat, kUnlink, 1, true, 2},
+    {SYS_mknodat, kMake, 1, true},
     {SYS_mkdirat, kMake, 1, true},
     {SYS_symlinkat, kMake, 2, true},
     {SYS_renameat, kRename, 1, true, kNoArgument, 3},
@@ -64,30 +67,13 @@ constexpr auto kSignatures = std::to_array<CallSignature>({
     {SYS_chmod},
     {SYS_chown},
     {SYS_lchown},
-    {SYS_unlink, kRemove},
-    {SYS_rmdir, kRemove},
+    {SYS_unlink, kUnlink},
+    {SYS_rmdir, kRemoveDirectory},
     {SYS_mkdir, kMake},
     {SYS_symlink, kMake, 1},
     {SYS_rename, kRename, 0, false, kNoArgument, 1},
 #endif
 });
-
-// Returns an empty string on failure.
-std::string read_path(pid_t thread_id, uint64_t address) {
-  constexpr size_t kPieceSize = 512;  // It divides the page size, so no piece extends into an unmapped page.
-  std::string path;
-  for (std::array<char, kPieceSize> piece{}; path.size() < PATH_MAX;) {
-    const uint64_t begin = address + path.size();
-    const size_t size = kPieceSize - begin % kPieceSize;
-    const iovec source{reinterpret_cast<void*>(begin), size};  // NOLINT(performance-no-int-to-ptr)
-    const iovec destination{piece.data(), size};
-    if (::process_vm_readv(thread_id, &destination, 1, &source, 1, 0) != static_cast<ssize_t>(size)) break;
-    const size_t length = ::strnlen(piece.data(), size);
-    path.append(piece.data(), length);
-    if (length < size) return path;
-  }
-  return {};
-}
 
 // Returns the call without its paths, or nullopt if its flags make the kernel send other requests.
 std::optional<PathCall> classify_call(const SystemCall& call, const CallSignature& signature) {
@@ -96,6 +82,7 @@ std::optional<PathCall> classify_call(const SystemCall& call, const CallSignatur
   const auto flags =
       static_cast<int>(signature.flags_index == kNoArgument ? 0 : call.arguments[signature.flags_index]);
   if (signature.kind == kRename && (flags & ~RENAME_NOREPLACE) != 0) return std::nullopt;
+  if (signature.kind == kUnlink && (flags & AT_REMOVEDIR) != 0) path_call.kind = kRemoveDirectory;
   if (signature.kind == kStat && ((flags & AT_STATX_DONT_SYNC) != 0 ||
                                   (call.number == SYS_statx && (call.arguments[3] & STATX_BASIC_STATS) == 0)))
     path_call.kind = kLookup;
@@ -168,19 +155,13 @@ Task<std::optional<PathCall>> ProcInspector::inspect_path_call(pid_t thread_id) 
       signature == kSignatures.end() ? std::nullopt : classify_call(call, *signature);
   if (!path_call) co_return std::nullopt;
   const std::array indexes = {signature->path_index, signature->new_path_index};
-  auto read_paths = [thread_id, call, indexes] {
-    thread_local IsolatedThread thread;
-    std::vector<std::string> texts;
-    thread.run_function([&] {
-      for (const int index : indexes) {
-        if (index != kNoArgument) texts.push_back(read_path(thread_id, call.arguments[index]));
-      }
-    });
-    return texts;
-  };
-  const std::vector<std::string> texts = co_await path_threads_.run(read_paths);
+  std::vector<uint64_t> addresses;
+  for (const int index : indexes) {
+    if (index != kNoArgument) addresses.push_back(call.arguments[index]);
+  }
+  const std::vector<std::string> texts = co_await path_reader_.read_paths(thread_id, std::move(addresses));
   const std::vector<MountPoint>* mount_points = mount_table_->list_mount_points(thread_id);
-  if (texts.empty() || mount_points == nullptr) co_return std::nullopt;
+  if (mount_points == nullptr) co_return std::nullopt;
   const MountPoint* first_point = nullptr;
   for (size_t number = 0; number < texts.size(); ++number) {
     std::optional<PathCall::Path> path = parse_path(texts[number], path_call->kind);

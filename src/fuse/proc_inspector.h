@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "fuse/mount_table.h"
+#include "fuse/path_reader.h"
 #include "runtime/real/thread_pool.h"
 #include "vfs/caller_inspector.h"
 
@@ -51,7 +52,7 @@ class ProcInspector final : public CallerInspector {
   ThreadPool& memory_threads_;
   // Reading an environment waits for a lock that the process can hold during a request to this mount.
   ThreadPool environment_threads_{4};
-  ThreadPool path_threads_{2};
+  PathReader path_reader_;
   std::optional<MountPointTable> mount_table_;
 };
 

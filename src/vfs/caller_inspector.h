@@ -32,8 +32,9 @@ enum class PathCallKind : uint8_t {
   kStat,    // stat(2) or access(2). A getattr follows its last lookup.
   kOpen,    // Without O_CREAT.
   kCreate,  // An open with O_CREAT.
-  kRemove,  // unlink(2) or rmdir(2).
-  kMake,    // mkdir(2) or symlink(2). It is not repeated after ESTALE from its last lookup.
+  kUnlink,
+  kRemoveDirectory,
+  kMake,    // mkdir(2), mknod(2) or symlink(2). It is not repeated after ESTALE from its last lookup.
   kRename,  // After ESTALE in the directories of its second path, the kernel repeats only that walk.
 };
 

@@ -195,7 +195,11 @@ Task<Status> handle_lookup(Request& request, Link link) {
   if (plan.is_absent) co_return make_not_found_error(link.name);
   if (plan.file_id) {
     context.directory_nodes.remove_link({request.get_node_id(), link.name});
-    request.reply(&KernelChannel::send_entry, {context.page_cache.prepare_placeholder_reply(*plan.file_id)});
+    Attributes attributes = context.page_cache.prepare_placeholder_reply(*plan.file_id);
+    // The kernel refuses to remove a name whose owner is not mapped in the mount's user namespace.
+    attributes.user_id = request.get_user_id();
+    attributes.group_id = request.get_group_id();
+    request.reply(&KernelChannel::send_entry, {attributes});
     co_return {};
   }
   if (plan.directory) {
@@ -297,8 +301,10 @@ Task<Status> handle_link(Request& request, InodeId inode_id, Link link) {
 Task<Status> handle_unlink(Request& request, Link link) {
   const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
   RIDGE_CO_TRY(request.apply_walk_assumptions());
-  co_return co_await request.get_namespace().unlink(request.get_credentials(), link.directory_id,
-                                                    std::move(link.name));
+  RIDGE_CO_TRY(co_await request.get_namespace().unlink(request.get_credentials(), link.directory_id,
+                                                       std::move(link.name)));
+  request.get_context().walks.record_unlinked_file(request.get_thread_id());
+  co_return {};
 }
 
 Task<Status> handle_rmdir(Request& request, Link link) {

@@ -20,6 +20,9 @@ bool is_same_program(uint64_t first_address, uint64_t second_address) {
   return std::max(first_address, second_address) - std::min(first_address, second_address) < kMiB;
 }
 
+// No shard has such an id. An unlink names its file only by the name.
+InodeId get_placeholder_id(pid_t thread_id) { return InodeId{UINT64_MAX - static_cast<uint64_t>(thread_id)}; }
+
 bool is_same_step(const PathStep& first, const PathStep& second) {
   return first.directory_id == second.directory_id && first.name == second.name &&
          first.permissions == second.permissions;
@@ -39,7 +42,7 @@ void WalkTracker::expect_checks(Walk& walk, bool is_found) {
   walk.checked_node_ids.clear();
   if (kind == PathCallKind::kRename) {
     walk.checked_node_ids = {walk.source_node_id, walk.node_id};
-  } else if (is_found ? kind == PathCallKind::kRemove
+  } else if (is_found ? kind == PathCallKind::kUnlink || kind == PathCallKind::kRemoveDirectory
                       : kind == PathCallKind::kMake || (kind == PathCallKind::kCreate && !walk.may_create)) {
     walk.checked_node_ids = {walk.node_id};
   }
@@ -60,12 +63,13 @@ void WalkTracker::begin_source_lookup(Walk& walk, LookupPlan& plan) {
   RIDGE_RECORD_BRANCH("source of a rename answered from memory");
   plan.file_id = *file_id;
   created_files_.erase(source.link);
-  walk.is_name_assumed_absent = true;
+  walk.is_name_assumed = true;
 }
 
 // ENOENT leads to a change, in which the shard decides whether the name exists. If the kernel has an entry of
 // the name, ENOENT would also detach that from its open files and mounts.
-void WalkTracker::begin_last_lookup(ThreadState& state, const NodeLink& link, LookupPlan& plan) {
+void WalkTracker::begin_last_lookup(pid_t thread_id, ThreadState& state, const NodeLink& link,
+                                    LookupPlan& plan) {
   Walk& walk = state.walk;
   const PathCall& call = walk.call;
   const bool is_first_lookup = std::exchange(walk.stage, Stage::kFinished) == Stage::kSearched;
@@ -77,21 +81,25 @@ void WalkTracker::begin_last_lookup(ThreadState& state, const NodeLink& link, Lo
                      state.create_count >= state.min_create_count;
     state.is_create_unconfirmed = true;
   } else if (call.kind == PathCallKind::kMake || call.kind == PathCallKind::kRename) {
-    plan.is_absent = walk.is_name_assumed_absent || !nodes_.may_have_entry(link);
+    plan.is_absent = walk.is_name_assumed || !nodes_.may_have_entry(link);
+  } else if (call.kind == PathCallKind::kUnlink && is_first_lookup && plan.is_last_name) {
+    // A failed change costs a log write, and a failed lookup does not.
+    if (std::exchange(state.has_unlinked_file, false) && !nodes_.may_have_entry(link))
+      plan.file_id = get_placeholder_id(thread_id);
   }
-  if (!plan.is_absent) return;
-  RIDGE_RECORD_BRANCH("last name assumed to be absent");
-  walk.is_name_assumed_absent = true;
+  if (!plan.is_absent && !plan.file_id) return;
+  RIDGE_RECORD_BRANCH("last name answered from memory");
+  walk.is_name_assumed = true;
   nodes_.record_name(link);
   created_files_.erase(link);
-  expect_checks(walk, /*is_found=*/false);
+  expect_checks(walk, /*is_found=*/!plan.is_absent);
 }
 
 // It judges the thread's previous call.
 void WalkTracker::evaluate_create(ThreadState& state) {
   if (!std::exchange(state.is_create_unconfirmed, false)) return;
   state.create_count = 0;
-  if (state.walk.is_name_assumed_absent)
+  if (state.walk.is_name_assumed)
     state.min_create_count = std::min(kCreateCountFactor * state.min_create_count, kMaxCreateCount);
 }
 
@@ -102,7 +110,7 @@ WalkTracker::Assumptions WalkTracker::begin_change(pid_t thread_id) {
   const bool is_finished = std::exchange(walk.stage, Stage::kUnknown) == Stage::kFinished;
   walk.is_creating = is_finished && walk.call.kind == PathCallKind::kCreate;
   walk.source.reset();
-  Assumptions assumptions{.is_name_absent = is_finished && walk.is_name_assumed_absent};
+  Assumptions assumptions{.is_name_absent = is_finished && walk.is_name_assumed};
   if (std::exchange(walk.needs_validation, false) && !RIDGE_IS_BUG_PLANTED("change-omits-assumed-path"))
     assumptions.path = std::move(walk.steps);
   return assumptions;
@@ -113,12 +121,16 @@ void WalkTracker::record_created_file(pid_t thread_id, InodeId inode_id) {
   if (state == nullptr || !std::exchange(state->walk.is_creating, false)) return;
   const Walk& walk = state->walk;
   state->is_create_unconfirmed = false;
-  if (walk.is_name_assumed_absent) state->min_create_count = (state->min_create_count + 1) / 2;
+  if (walk.is_name_assumed) state->min_create_count = (state->min_create_count + 1) / 2;
   if (!is_same_program(std::exchange(state->create_program_counter, walk.call.program_counter),
                        walk.call.program_counter))
     state->create_count = 0;
   state->create_count = std::min(state->create_count + 1, kMaxCreateCount);
   created_files_.insert({walk.node_id, walk.get_name()}, inode_id);
+}
+
+void WalkTracker::record_unlinked_file(pid_t thread_id) {
+  if (ThreadState* state = find_state(thread_id)) state->has_unlinked_file = true;
 }
 
 void WalkTracker::record_file(pid_t thread_id, const Attributes& attributes) {

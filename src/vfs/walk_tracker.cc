@@ -128,7 +128,7 @@ bool WalkTracker::is_getattr_expected(const Walk& walk, NodeId node_id) {
       return walk.call.kind == PathCallKind::kCreate && !walk.may_create && node_id == walk.node_id;
     case Stage::kFinished:
       // The change must get the assumptions, so no other getattr may end the walk without an error.
-      if (walk.is_name_assumed_absent && walk.needs_validation) return true;
+      if (walk.is_name_assumed && walk.needs_validation) return true;
       return !walk.checked_node_ids.empty() && node_id == walk.checked_node_ids.front();
     case Stage::kFound:
       return node_id == walk.found_node_id;
@@ -232,7 +232,7 @@ WalkTracker::LookupPlan WalkTracker::begin_lookup(Thread thread, const Link& lin
   } else if (walk.source && walk.source->link == node_link) {
     begin_source_lookup(walk, plan);
   } else if (is_last_name(walk, node_link)) {
-    begin_last_lookup(*state, node_link, plan);
+    begin_last_lookup(thread.id, *state, node_link, plan);
   } else if (walk.stage != Stage::kFinished) {
     walk.stage = Stage::kUnknown;
   }
@@ -265,7 +265,7 @@ void WalkTracker::finish_lookup(Thread thread, std::string_view name, Result<Ino
   if (walk.stage != Stage::kFinished || !is_last_name(walk, link)) return;
   // The kernel does not repeat this call after ESTALE from its last lookup, but does from the next check.
   if (walk.call.kind == PathCallKind::kMake && reply.has_error_code(ErrorCode::kStalePath)) {
-    walk.is_name_assumed_absent = walk.must_be_repeated = true;
+    walk.is_name_assumed = walk.must_be_repeated = true;
     reply = make_not_found_error(name);
   }
   expect_checks(walk, reply.has_value());

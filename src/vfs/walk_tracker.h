@@ -31,7 +31,7 @@ class WalkTracker {
   struct LookupPlan {
     // At most one of these three is set. It is the reply, and no shard is asked.
     std::optional<Attributes> directory;
-    std::optional<InodeId> file_id;  // The source of a rename. The kernel must discard its attributes.
+    std::optional<InodeId> file_id;  // For a rename or unlink. The kernel must discard its attributes.
     bool is_absent = false;
 
     std::vector<PathStep> assumed_path;  // For the shard.
@@ -70,6 +70,7 @@ class WalkTracker {
   Assumptions begin_change(pid_t thread_id);
   // Call it when the open that has created a file succeeds.
   void record_created_file(pid_t thread_id, InodeId inode_id);
+  void record_unlinked_file(pid_t thread_id);
   // For an opendir. Returns the attributes if the lookup of the same call has shown that the caller may read.
   std::optional<Attributes> take_opened_directory(Thread thread);
 
@@ -119,8 +120,8 @@ class WalkTracker {
     NodeId source_node_id = 0;           // From its lookup on.
     // The directories whose write permission the kernel checks next, in that order.
     std::vector<NodeId> checked_node_ids;
-    bool may_create = false;  // The kernel has no entry of the name, and has permitted its create.
-    bool is_name_assumed_absent = false;
+    bool may_create = false;        // The kernel has no entry of the name, and has permitted its create.
+    bool is_name_assumed = false;   // No shard has answered the lookup of a last name.
     bool must_be_repeated = false;  // A refusal of `steps` was reported as ENOENT.
     bool is_creating = false;       // Its create has begun.
     NodeId found_node_id = 0;
@@ -141,6 +142,7 @@ class WalkTracker {
     uint32_t create_count = 0;
     uint32_t min_create_count = 1;
     bool is_create_unconfirmed = false;
+    bool has_unlinked_file = false;  // Its last unlink(2) has succeeded.
   };
 
   // walk_tracker.cc: the directories.
@@ -163,7 +165,7 @@ class WalkTracker {
   static bool is_last_name(const Walk& walk, const NodeLink& link);
   static void expect_checks(Walk& walk, bool is_found);
   void begin_source_lookup(Walk& walk, LookupPlan& plan);
-  void begin_last_lookup(ThreadState& state, const NodeLink& link, LookupPlan& plan);
+  void begin_last_lookup(pid_t thread_id, ThreadState& state, const NodeLink& link, LookupPlan& plan);
   static void expect_getattr(Walk& walk, NodeId node_id, const Attributes& attributes);
   GetattrResult repeat_found_attributes(ThreadState& state) const;
 

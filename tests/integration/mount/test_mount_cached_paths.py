@@ -45,6 +45,9 @@ CALLS: dict[str, Callable[[Path], object]] = {
     "utime": lambda leaf: os.utime(leaf / "file", (1, 1)),
     "truncate": lambda leaf: os.truncate(leaf / "file", 1),
     "getxattr": lambda leaf: os.getxattr(leaf / "file", "user.name"),
+    "setxattr": lambda leaf: os.setxattr(leaf / "file", "user.name", b"new"),
+    "mkfifo": lambda leaf: os.mkfifo(leaf / "new"),
+    "statvfs": os.statvfs,
     "listdir": os.listdir,
 }
 

@@ -84,6 +84,30 @@ def test_call_costs_one_request(mounts, leaves):
     assert medians == dict.fromkeys(CALLS, 1)
 
 
+def test_unlink_of_an_uncached_name_costs_one_request(mounts, leaves):
+    paths = [leaves[0] / f"file-{index}" for index in range(SAMPLE_COUNT)]
+    for path in paths:
+        create_file(leaves[1] / path.name)
+    assert statistics.median(sum_requests(count_requests(mounts[0], path.unlink)) for path in paths) == 1
+    assert not list(leaves[1].glob("file-*"))
+
+
+def test_expected_unlink_has_the_result_of_the_present_entry(leaves):
+    (leaves[1] / "directory").mkdir()
+    for name, error_number in [("absent", errno.ENOENT), ("directory", errno.EISDIR)]:
+        create_file(leaves[1] / "file")
+        (leaves[0] / "file").unlink()
+        with expect_error(error_number):
+            (leaves[0] / name).unlink()
+    assert (leaves[0] / "directory").is_dir() and not (leaves[0] / "absent").exists()
+    (leaves[0] / "first-0").unlink()
+    create_file(leaves[1] / "last")
+    old_leaf = replace_ancestor(leaves[1])
+    with expect_error(errno.ENOENT):
+        (leaves[0] / "last").unlink()
+    assert (old_leaf / "last").exists()
+
+
 CONTAINER_SOURCE = """
 import os, sys
 descriptor = os.open(sys.argv[1], os.O_RDONLY)

@@ -121,12 +121,12 @@ Task<Status> Thread::try_link(const std::string& path, const std::string& new_pa
 }
 
 Task<Status> Thread::unlink(std::string path) {
-  return run_with_retry(describe_call({}, PathCallKind::kRemove, path), &Thread::try_remove, path,
+  return run_with_retry(describe_call({}, PathCallKind::kUnlink, path), &Thread::try_remove, path,
                         /*is_directory=*/false);
 }
 
 Task<Status> Thread::rmdir(std::string path) {
-  return run_with_retry(describe_call({}, PathCallKind::kRemove, path), &Thread::try_remove, path,
+  return run_with_retry(describe_call({}, PathCallKind::kRemoveDirectory, path), &Thread::try_remove, path,
                         /*is_directory=*/true);
 }
 
