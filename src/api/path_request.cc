@@ -246,8 +246,11 @@ Task<Status> PathRequest::get_attributes(ClientThread& thread) {
   const SymlinkMode mode = has_flag(RIDGE_NO_FOLLOW) ? SymlinkMode::kNoFollow : SymlinkMode::kFollow;
   RIDGE_CO_ASSIGN(InodeReply reply,
                   co_await resolve_path(client.get_namespace(), thread.get_credentials(), path_, mode));
-  RIDGE_CO_TRY(
-      co_await merge_partition_times(client.get_shard_caller(), thread.get_credentials(), reply.attributes));
+  const Status status =
+      co_await merge_partition_times(client.get_shard_caller(), thread.get_credentials(), reply.attributes);
+  // Another directory may have taken its name.
+  if (status.has_error_code(ErrorCode::kNotFound)) co_return co_await get_attributes(thread);
+  RIDGE_CO_TRY(status);
   co_await client.wait_for_concurrent_commit(reply.attributes);
   client.apply_buffered_writes(reply.attributes);
   attributes = export_attributes(reply.attributes);

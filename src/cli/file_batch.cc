@@ -251,6 +251,9 @@ Task<std::optional<StoreEntry>> FileBatch::resolve_operand(const Operand& operan
   if (entry && needs_times) {
     const Status status = co_await merge_partition_times(session_->get_client().get_shard_caller(),
                                                          session_->get_credentials(), entry->attributes);
+    // Another directory may have taken its name.
+    if (status.has_error_code(ErrorCode::kNotFound))
+      co_return co_await resolve_operand(operand, symlink_mode, needs_times);
     if (!status) entry = status.error();
   }
   if (!entry) {

@@ -42,6 +42,14 @@ Task<Result<Attributes>> fetch_saved_attributes(Request& request, InodeId inode_
   const bool is_getattr_of_retry = take_getattr_of_retry(request);
   const bool follows_lookup = special_inodes.has_recent_lookup(inode_id);
   Result<InodeReply> result = co_await request.get_namespace().get_inode(request.get_credentials(), inode_id);
+  if (result && result->attributes.partition_count > 0 &&
+      co_await request.get_inspector().may_return_times(request.get_thread_id())) {
+    const Status status = co_await merge_partition_times(request.get_client().get_shard_caller(),
+                                                         request.get_credentials(), result->attributes);
+    if (!status.has_error_code(ErrorCode::kNotFound)) RIDGE_CO_TRY(status);
+    // Another directory may have taken its name.
+    if (!status) result = Error{ErrorCode::kStaleHandle, status.error().message};
+  }
   if (result.has_error_code(ErrorCode::kStaleHandle)) {
     if (const std::optional<Attributes> directory =
             co_await find_removed_directory(request, is_getattr_of_retry))
@@ -54,11 +62,6 @@ Task<Result<Attributes>> fetch_saved_attributes(Request& request, InodeId inode_
     }
   }
   RIDGE_CO_ASSIGN(InodeReply reply, std::move(result));
-  if (reply.attributes.partition_count > 0 &&
-      co_await request.get_inspector().may_return_times(request.get_thread_id())) {
-    RIDGE_CO_TRY(co_await merge_partition_times(request.get_client().get_shard_caller(),
-                                                request.get_credentials(), reply.attributes));
-  }
   co_await request.get_client().wait_for_concurrent_commit(reply.attributes);
   co_return reply.attributes;
 }
