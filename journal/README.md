@@ -70,6 +70,8 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [437](437-space-for-new-mirrors.md) Space for new mirrors
 - [455](455-resync-by-user-keys.md) Resync by writers with a user key
 - [456](456-maintenance.md) Maintenance of a rack
+- [530](530-placement-groups.md) Placement groups, and the parity of a large cluster
+- [531](531-pools.md) Pools
 
 ## Storage servers
 

@@ -1,6 +1,8 @@
 #include "admin/conversion.h"
 
 #include <algorithm>
+#include <map>
+#include <utility>
 
 namespace ridge {
 namespace {
@@ -21,6 +23,17 @@ MirrorChange make_removal(MirrorId mirror_id) {
 
 }  // namespace
 
+Policy get_file_policy(const FileLayout& layout) {
+  Policy policy{.data_mirror_count = 0, .sync_mode = layout.sync_mode};
+  for (const Mirror& mirror : layout.mirrors) {
+    if (mirror.kind != MirrorKind::kData || mirror.is_nosync) continue;
+    ++policy.data_mirror_count;
+    policy.pool_ids.push_back(mirror.pool_id);
+    if (!policy.geometry.has_parity()) policy.geometry = get_mirror_geometry(layout, mirror.id);
+  }
+  return policy;
+}
+
 Result<ConversionPlan> plan_conversion(const FileLayout& layout, const Policy& policy) {
   std::vector<std::pair<Reuse, MirrorId>> mirrors;
   for (const Mirror& mirror : layout.mirrors) {
@@ -29,8 +42,11 @@ Result<ConversionPlan> plan_conversion(const FileLayout& layout, const Policy& p
   }
   std::ranges::sort(mirrors);
   ConversionPlan plan;
-  uint32_t missing_count = policy.data_mirror_count;
+  std::map<PoolId, uint32_t> missing_counts;
+  for (size_t index = 0; index < policy.data_mirror_count; ++index)
+    ++missing_counts[get_policy_pool(policy, index)];
   for (const auto& [reuse, mirror_id] : mirrors) {
+    uint32_t& missing_count = missing_counts[find_mirror(layout, mirror_id)->pool_id];
     if (missing_count == 0 || reuse == Reuse::kImpossible) {
       if (const Mirror* parity = find_parity_mirror(layout, mirror_id);
           parity != nullptr && parity->is_nosync) {
@@ -51,9 +67,14 @@ Result<ConversionPlan> plan_conversion(const FileLayout& layout, const Policy& p
           {.action = MirrorAction::kAddParity, .mirror_id = mirror_id, .geometry = policy.geometry});
     }
   }
-  if (missing_count > 0) {
-    plan.additions.push_back(
-        {.action = MirrorAction::kAddDataMirrors, .count = missing_count, .geometry = policy.geometry});
+  for (size_t index = 0; index < policy.data_mirror_count; ++index) {
+    const PoolId pool_id = get_policy_pool(policy, index);
+    if (const uint32_t count = std::exchange(missing_counts[pool_id], 0); count > 0) {
+      plan.additions.push_back({.action = MirrorAction::kAddDataMirrors,
+                                .count = count,
+                                .geometry = policy.geometry,
+                                .pool_id = pool_id});
+    }
   }
   if (layout.sync_mode != policy.sync_mode) {
     plan.additions.push_back({.action = MirrorAction::kSetSyncMode, .sync_mode = policy.sync_mode});

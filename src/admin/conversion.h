@@ -13,8 +13,11 @@ struct ConversionPlan {
   std::vector<MirrorChange> removals;
 };
 
-// Reuses the data mirrors that it can, and leaves those with nosync alone. Returns kRefused if it would have
-// to delete a parity mirror with nosync.
+// Describes the data mirrors without nosync. The geometry is that of the first one with parity.
+Policy get_file_policy(const FileLayout& layout);
+
+// Reuses the data mirrors that are in the pools of `policy` as far as it can, and leaves those with nosync
+// alone. Returns kRefused if it would have to delete a parity mirror with nosync.
 Result<ConversionPlan> plan_conversion(const FileLayout& layout, const Policy& policy);
 
 }  // namespace ridge

@@ -4,6 +4,7 @@
 
 #include "admin/conversion.h"
 #include "cluster/target_states.h"
+#include "layout/pools.h"
 
 namespace ridge {
 namespace {
@@ -21,7 +22,7 @@ bool should_roll_back(ErrorCode code) {
 
 class Converter {
  public:
-  Converter(FileAdmin& admin, const LayoutFetcher& fetcher, SpaceAdmission& admission, InodeId inode_id)
+  Converter(FileAdmin& admin, const LayoutFetcher& fetcher, PoolAdmissions& admission, InodeId inode_id)
       : admin_(admin), fetcher_(fetcher), admission_(admission), inode_id_(inode_id) {}
 
   Task<Result<bool>> convert_file(Policy policy, ConversionOptions options) {
@@ -46,6 +47,7 @@ class Converter {
     for (int step_count = 0; step_count < kMaxConversionStepCount; ++step_count) {
       RIDGE_CO_ASSIGN(const FileLayout layout, co_await fetcher_.fetch_layout(inode_id_));
       if (rollback_ && rollback_->mirrors != get_mirror_set(layout)) rollback_.reset();
+      if (step_count == 0) RIDGE_CO_TRY(complete_policy(policy, layout, options));
       if (options.should_keep_sync_mode) policy.sync_mode = layout.sync_mode;
       RIDGE_CO_ASSIGN(ConversionPlan plan, plan_conversion(layout, policy));
       const size_t change_count = plan.additions.size() + plan.removals.size();
@@ -57,7 +59,10 @@ class Converter {
         RIDGE_CO_TRY(co_await check_plan(layout, std::move(plan)));
         co_return true;
       }
-      if (!claim_) RIDGE_CO_TRY(co_await claim_space(layout, plan));
+      if (claims_.empty()) {
+        RIDGE_CO_ASSIGN(claims_, co_await admission_.claim_space(fetcher_, inode_id_, layout, plan.additions,
+                                                                 plan.removals));
+      }
       const bool is_removal = plan.additions.empty();
       MirrorChange& change = is_removal ? plan.removals.front() : plan.additions.front();
       change.expected_mirrors = get_mirror_set(layout);
@@ -78,12 +83,19 @@ class Converter {
         kMaxConversionStepCount);
   }
 
-  Task<Status> claim_space(const FileLayout& layout, const ConversionPlan& plan) {
-    RIDGE_CO_ASSIGN(SpaceAdmission::Demand demand,
-                    co_await estimate_demand(fetcher_, inode_id_, layout, plan.additions));
-    demand.frees_space = !plan.removals.empty() || demand.rewritten_bytes > 0;
-    RIDGE_CO_ASSIGN(claim_, co_await admission_.claim_space(std::move(demand)));
-    co_return {};
+  // The kept settings are those from before the first step.
+  Status complete_policy(Policy& policy, const FileLayout& layout, const ConversionOptions& options) const {
+    const Policy file_policy = get_file_policy(layout);
+    if (options.should_keep_mirrors) {
+      policy.data_mirror_count = file_policy.data_mirror_count;
+      policy.geometry = file_policy.geometry;
+    }
+    if (options.should_keep_pools) {
+      policy.pool_ids.clear();
+      for (size_t index = 0; index < policy.data_mirror_count; ++index)
+        policy.pool_ids.push_back(get_policy_pool(file_policy, index));
+    }
+    return check_policy_placement(policy, *fetcher_.get_connection().get_map());
   }
 
   // Returns the refusal that `plan` would meet if the file stayed as it is.
@@ -179,15 +191,15 @@ class Converter {
 
   FileAdmin& admin_;
   const LayoutFetcher& fetcher_;
-  SpaceAdmission& admission_;
-  std::unique_ptr<SpaceAdmission::Claim> claim_;
+  PoolAdmissions& admission_;
+  PoolAdmissions::Claims claims_;
   InodeId inode_id_;
   std::optional<Rollback> rollback_;
 };
 
 }  // namespace
 
-Task<Result<bool>> run_conversion(FileAdmin& admin, const LayoutFetcher& fetcher, SpaceAdmission& admission,
+Task<Result<bool>> run_conversion(FileAdmin& admin, const LayoutFetcher& fetcher, PoolAdmissions& admission,
                                   InodeId inode_id, Policy policy, ConversionOptions options) {
   co_return co_await Converter(admin, fetcher, admission, inode_id).convert_file(policy, options);
 }

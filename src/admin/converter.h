@@ -7,7 +7,7 @@
 namespace ridge {
 
 // FileAdmin::convert_mirrors() for a valid `policy`.
-Task<Result<bool>> run_conversion(FileAdmin& admin, const LayoutFetcher& fetcher, SpaceAdmission& admission,
+Task<Result<bool>> run_conversion(FileAdmin& admin, const LayoutFetcher& fetcher, PoolAdmissions& admission,
                                   InodeId inode_id, Policy policy, ConversionOptions options);
 
 }  // namespace ridge

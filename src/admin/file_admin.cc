@@ -10,6 +10,7 @@
 #include "admin/mirror_reader.h"
 #include "client/namespace/namespace_client.h"
 #include "layout/health.h"
+#include "layout/pools.h"
 #include "protocol/failed_save_messages.h"
 #include "protocol/shard_admin_messages.h"
 
@@ -37,6 +38,7 @@ class ReportBuilder {
       MirrorReport& entry = report_.mirrors.emplace_back(mirror, get_mirror_state(layout, mirror),
                                                          is_mirror_current(layout, mirror),
                                                          degraded_mirror_ids_.contains(mirror.id));
+      entry.pool_name = get_pool_name(map, get_mirror_pool(layout, mirror));
       for (const ServerId server_id : server_ids_[mirror.id]) {
         entry.server_names.push_back(map.servers.at(to_integer(server_id) - 1).name);
       }
@@ -145,7 +147,7 @@ class FileAdmin::Implementation {
 
   LayoutFetcher fetcher;
   MirrorReader reader{fetcher};
-  SpaceAdmission space_admission{fetcher.get_connection()};
+  PoolAdmissions space_admission{fetcher.get_connection()};
   Semaphore change_permits{kMaxConcurrentChangeCount};
 
  private:
@@ -187,11 +189,10 @@ Task<Result<ChangeMirrorsReply>> FileAdmin::change_mirrors(InodeId inode_id, Mir
 
 Task<Result<ChangeMirrorsReply>> FileAdmin::extend_mirrors(InodeId inode_id, MirrorChange change) {
   if (change.is_dry_run) co_return co_await change_mirrors(inode_id, std::move(change));
-  SpaceAdmission& admission = implementation_->space_admission;
+  PoolAdmissions& admission = implementation_->space_admission;
   RIDGE_CO_ASSIGN(const FileLayout layout, co_await implementation_->fetcher.fetch_layout(inode_id));
-  RIDGE_CO_ASSIGN(SpaceAdmission::Demand demand, co_await estimate_demand(implementation_->fetcher, inode_id,
-                                                                          layout, std::span(&change, 1)));
-  auto claim = co_await admission.claim_space(std::move(demand));
+  auto claim = co_await admission.claim_space(implementation_->fetcher, inode_id, layout,
+                                              std::span(&change, 1), std::nullopt);
   RIDGE_CO_TRY(claim);
   Result<ChangeMirrorsReply> reply = co_await change_mirrors(inode_id, std::move(change));
   if (reply) admission.release_after_reservation(std::move(*claim));
@@ -200,7 +201,8 @@ Task<Result<ChangeMirrorsReply>> FileAdmin::extend_mirrors(InodeId inode_id, Mir
 
 Task<Result<bool>> FileAdmin::convert_mirrors(InodeId inode_id, Policy policy, ConversionOptions options) {
   const LayoutFetcher& fetcher = implementation_->fetcher;
-  RIDGE_CO_TRY(validate_policy(policy, count_usable_domains(*fetcher.get_connection().get_map())));
+  if (!options.should_keep_mirrors)
+    RIDGE_CO_TRY(validate_policy(policy, count_usable_domains(*fetcher.get_connection().get_map())));
   co_return co_await run_conversion(*this, fetcher, implementation_->space_admission, inode_id, policy,
                                     options);
 }

@@ -17,6 +17,7 @@ struct MirrorReport {
   bool is_current = false;
   bool is_degraded = false;
   std::vector<std::string> server_names;  // In the order of the server ids.
+  std::string pool_name;
 };
 
 struct LayoutReport {
@@ -53,6 +54,8 @@ struct VerifyReport {
 struct ConversionOptions {
   bool is_dry_run = false;
   bool should_keep_sync_mode = false;
+  bool should_keep_pools = false;    // Those of the first data mirrors. Further ones join the last.
+  bool should_keep_mirrors = false;  // Their number and parity, as get_file_policy() describes them.
 };
 
 // Operator functions on single regular files. Run thousands of calls concurrently: they batch by shard. A

@@ -1,8 +1,10 @@
 #include "admin/space_admission.h"
 
 #include <algorithm>
+#include <set>
 
 #include "admin/cluster_view.h"
+#include "layout/pools.h"
 #include "layout/sources.h"
 #include "protocol/space_messages.h"
 
@@ -16,9 +18,9 @@ constexpr Duration kReservationDelay = 2s;
 // The longest wait for deletions and resync, from the last release of a claim.
 constexpr Duration kMaxSpaceWait = 60s;
 
-Task<> hold_claim(std::unique_ptr<SpaceAdmission::Claim> claim) {
+Task<> hold_claims(PoolAdmissions::Claims claims) {
   co_await sleep_for(kReservationDelay);
-  claim.reset();
+  claims.clear();
 }
 
 // Returns the number of data mirrors that `change` adds.
@@ -39,8 +41,9 @@ uint64_t count_parity_bytes(uint64_t data_bytes, Geometry geometry) {
          get_mirror_bytes(parity, data_bytes % kChunkSize);
 }
 
-// Returns where the current copies of the file's bytes are.
-Task<Result<BytesByDomain>> locate_current_bytes(const LayoutFetcher& fetcher, InodeId inode_id) {
+// Returns where the pool has current copies of the file's bytes.
+Task<Result<BytesByDomain>> locate_current_bytes(const LayoutFetcher& fetcher, InodeId inode_id,
+                                                 PoolId pool_id) {
   BytesByDomain byte_counts;
   for (ChunkIndex next_index = 0; next_index != kEndChunkIndex;) {
     RIDGE_CO_ASSIGN(const GetLayoutReply page,
@@ -52,7 +55,8 @@ Task<Result<BytesByDomain>> locate_current_bytes(const LayoutFetcher& fetcher, I
         if (copy.generation != chunk.generation) continue;
         for (const Extent& extent : resolve_extents(copy, copy.data_ranges)) {
           if (extent.layer == nullptr) continue;
-          if (const TargetInfo* target = map->find_target(extent.layer->units[extent.unit_index].target_id))
+          if (const TargetInfo* target = map->find_target(extent.layer->units[extent.unit_index].target_id);
+              target != nullptr && target->pool_id == pool_id)
             byte_counts[target->domain_id] += extent.range.size();
         }
       }
@@ -69,17 +73,24 @@ Task<Status> refresh_location(SpaceAdmission::Demand& demand) {
   co_return {};
 }
 
-}  // namespace
+// Returns the pool whose space `change` takes or frees.
+PoolId get_changed_pool(const FileLayout& layout, const MirrorChange& change) {
+  if (const Mirror* mirror = find_mirror(layout, change.mirror_id)) return get_mirror_pool(layout, *mirror);
+  return change.pool_id.value_or(layout.mirrors.front().pool_id);
+}
 
+// Returns what `additions` need in the pool. It does not set `frees_space`.
 Task<Result<SpaceAdmission::Demand>> estimate_demand(const LayoutFetcher& fetcher, InodeId inode_id,
                                                      const FileLayout& layout,
-                                                     std::span<const MirrorChange> additions) {
+                                                     std::span<const MirrorChange> additions,
+                                                     PoolId pool_id) {
   const uint64_t data_bytes = get_allocated_bytes(layout);
   SpaceAdmission::Demand demand;
   if (data_bytes == 0) co_return demand;
   uint32_t added_mirror_count = 0;
   uint32_t stripe_width = 0;
   for (const MirrorChange& addition : additions) {
+    if (get_changed_pool(layout, addition) != pool_id) continue;
     const Geometry geometry = addition.geometry;
     const uint64_t parity_bytes = count_parity_bytes(data_bytes, geometry);
     const uint32_t mirror_count = count_added_mirrors(layout, addition);
@@ -101,12 +112,39 @@ Task<Result<SpaceAdmission::Demand>> estimate_demand(const LayoutFetcher& fetche
   } else if (added_mirror_count > 0) {
     demand.domain_count =
         added_mirror_count + std::ranges::count_if(layout.mirrors, [&](const Mirror& mirror) {
-          return mirror.kind == MirrorKind::kData && is_mirror_current(layout, mirror);
+          return mirror.kind == MirrorKind::kData && mirror.pool_id == pool_id &&
+                 is_mirror_current(layout, mirror);
         });
-    demand.locate_bytes = std::bind_front(locate_current_bytes, std::cref(fetcher), inode_id);
+    demand.locate_bytes = std::bind_front(locate_current_bytes, std::cref(fetcher), inode_id, pool_id);
     RIDGE_CO_TRY(co_await refresh_location(demand));  // Concurrently, unlike in claim_space().
   }
   co_return demand;
+}
+
+}  // namespace
+
+Task<Result<PoolAdmissions::Claims>> PoolAdmissions::claim_space(
+    const LayoutFetcher& fetcher, InodeId inode_id, const FileLayout& layout,
+    std::span<const MirrorChange> additions, std::optional<std::span<const MirrorChange>> removals) {
+  const auto get_pool = std::bind_front(get_changed_pool, std::cref(layout));
+  // All calls claim in the order of the pool ids, so that no two wait for each other.
+  std::set<PoolId> pool_ids;
+  std::ranges::transform(additions, std::inserter(pool_ids, pool_ids.end()), get_pool);
+  Claims claims;
+  for (const PoolId pool_id : pool_ids) {
+    RIDGE_CO_ASSIGN(SpaceAdmission::Demand demand,
+                    co_await estimate_demand(fetcher, inode_id, layout, additions, pool_id));
+    demand.frees_space =
+        removals && (std::ranges::count(*removals, pool_id, get_pool) > 0 || demand.rewritten_bytes > 0);
+    SpaceAdmission& admission = admissions_.try_emplace(pool_id, connection_, pool_id).first->second;
+    RIDGE_CO_ASSIGN(auto claim, co_await admission.claim_space(std::move(demand)));
+    if (claim) claims.push_back(std::move(claim));
+  }
+  co_return claims;
+}
+
+void PoolAdmissions::release_after_reservation(Claims claims) {
+  if (!claims.empty()) delayed_releases_.spawn(hold_claims(std::move(claims)));
 }
 
 SpaceAdmission::Claim::Claim(SpaceAdmission& admission, uint64_t byte_count)
@@ -130,19 +168,16 @@ Task<Result<std::unique_ptr<SpaceAdmission::Claim>>> SpaceAdmission::claim_space
   while (!has_space(demand)) {
     if (measurement_.is_final) {
       co_return make_error(ErrorCode::kNoSpace,
-                           "the new mirrors need {} bytes, and {} are available in suitable failure domains; "
-                           "delete files or add servers",
-                           demand.added_bytes, count_usable_bytes(measurement_.available_bytes, demand));
+                           "the new mirrors need {} bytes, and {} are available in suitable failure domains "
+                           "of pool {}; delete files or add servers",
+                           demand.added_bytes, count_usable_bytes(measurement_.available_bytes, demand),
+                           get_pool_name(*connection_.get_map(), pool_id_));
     }
     co_await claim_released_.wait_for(kRetryInterval);
     RIDGE_CO_TRY(co_await measure_space(true));
     RIDGE_CO_TRY(co_await refresh_location(demand));
   }
   co_return std::make_unique<Claim>(*this, demand.added_bytes + demand.rewritten_bytes);
-}
-
-void SpaceAdmission::release_after_reservation(std::unique_ptr<Claim> claim) {
-  if (claim) delayed_releases_.spawn(hold_claim(std::move(claim)));
 }
 
 uint64_t SpaceAdmission::count_usable_bytes(BytesByDomain free_bytes, const Demand& demand) const {
@@ -181,7 +216,7 @@ Task<Status> SpaceAdmission::measure_space(bool should_check_activity) {
   for (size_t index = 0; index < view.targets.size(); ++index) {
     const TargetInfo& target = view.map.targets[index];
     const TargetReport& report = view.targets[index];
-    if (!is_target_usable(target)) continue;
+    if (target.pool_id != pool_id_ || !is_target_usable(target)) continue;
     const uint64_t available_bytes =
         report.is_reachable ? report.status.available_bytes : target.available_bytes;
     measurement.available_bytes[target.domain_id] += available_bytes;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <span>
 
@@ -12,7 +13,7 @@
 
 namespace ridge {
 
-// Admits the new mirrors of concurrent calls, in order, as far as the cluster has space for them. A mirror
+// Admits the new mirrors of concurrent calls, in order, as far as one pool has space for them. A mirror
 // reserves its space at once, so one that never fits would keep all clients from writing.
 class SpaceAdmission {
  public:
@@ -44,12 +45,11 @@ class SpaceAdmission {
     uint64_t byte_count_;
   };
 
-  explicit SpaceAdmission(ClusterConnection& connection) : connection_(connection) {}
+  SpaceAdmission(ClusterConnection& connection, PoolId pool_id)
+      : connection_(connection), pool_id_(pool_id) {}
 
   // Waits for other claims, and for space that is being freed. Fails with kNoSpace if neither makes room.
   Task<Result<std::unique_ptr<Claim>>> claim_space(Demand demand);
-  // Keeps the claim of an added mirror until the targets' free space shows its reservation.
-  void release_after_reservation(std::unique_ptr<Claim> claim);
 
  private:
   // What the cluster reported.
@@ -67,17 +67,33 @@ class SpaceAdmission {
   Task<Status> measure_space(bool should_check_activity);
 
   ClusterConnection& connection_;
+  PoolId pool_id_;
   Semaphore mutex_{1};
   Measurement measurement_;
   uint64_t claimed_bytes_ = 0;
   TimePoint last_release_time_ = get_time();
   Condition claim_released_;
-  TaskGroup delayed_releases_;
 };
 
-// Returns what `additions` need for the file with `layout`. It does not set `frees_space`.
-Task<Result<SpaceAdmission::Demand>> estimate_demand(const LayoutFetcher& fetcher, InodeId inode_id,
-                                                     const FileLayout& layout,
-                                                     std::span<const MirrorChange> additions);
+// A SpaceAdmission for each pool.
+class PoolAdmissions {
+ public:
+  using Claims = std::vector<std::unique_ptr<SpaceAdmission::Claim>>;
+
+  explicit PoolAdmissions(ClusterConnection& connection) : connection_(connection) {}
+
+  // Claims what `additions` need for the file with `layout`. A conversion passes the `removals` that will
+  // follow them.
+  Task<Result<Claims>> claim_space(const LayoutFetcher& fetcher, InodeId inode_id, const FileLayout& layout,
+                                   std::span<const MirrorChange> additions,
+                                   std::optional<std::span<const MirrorChange>> removals);
+  // Keeps the claims of an added mirror until the targets' free space shows its reservation.
+  void release_after_reservation(Claims claims);
+
+ private:
+  ClusterConnection& connection_;
+  std::map<PoolId, SpaceAdmission> admissions_;
+  TaskGroup delayed_releases_;
+};
 
 }  // namespace ridge

@@ -30,21 +30,22 @@ Task<SpaceReport> measure_space(ClusterConnection& connection, Credentials crede
   GetSpaceLimitsRequest::Reply limits{make_file_layout(connection.get_settings().default_policy)};
   co_await with_timeout(kSpaceQueryTimeout,
                         fetch_space_limits(connection, {{std::move(credentials)}, inode_id}, limits));
-  uint64_t capacity_bytes = 0;
-  BytesByDomain available_bytes;
+  BytesByPool capacity_bytes;  // As if each pool were one failure domain.
+  BytesByPool available_bytes;
   for (const TargetInfo& target : connection.get_map()->targets) {
-    if (target.state != TargetState::kFailed) capacity_bytes += target.capacity_bytes;
-    if (is_target_writable(target)) available_bytes[target.domain_id] += target.available_bytes;
+    if (target.state != TargetState::kFailed) capacity_bytes[target.pool_id][{}] += target.capacity_bytes;
+    if (is_target_writable(target))
+      available_bytes[target.pool_id][target.domain_id] += target.available_bytes;
   }
-  const FileLayout& layout = limits.layout;
-  SpaceReport report{{std::max<uint64_t>(get_logical_bytes(layout, capacity_bytes), 1)},
-                     {get_logical_bytes(layout, count_placeable_bytes(available_bytes, layout))}};
+  SpaceReport report{
+      {std::max<uint64_t>(count_writable_space(capacity_bytes, limits.layout).logical_bytes, 1)},
+      {count_writable_space(available_bytes, limits.layout).logical_bytes}};
   for (const TreeReport& tree : limits.trees) {
     if (tree.limit && tree.limit->stored_bytes != 0) {
       apply_limit(report,
                   {{},
-                   {get_logical_bytes(layout, tree.usage.stored_bytes)},
-                   Usage{std::max<uint64_t>(get_logical_bytes(layout, tree.limit->stored_bytes), 1)}},
+                   {get_logical_bytes(limits.layout, tree.usage.stored_bytes)},
+                   Usage{std::max<uint64_t>(get_logical_bytes(limits.layout, tree.limit->stored_bytes), 1)}},
                   &Usage::byte_count);
     }
     apply_limit(report, tree, &Usage::byte_count);

@@ -38,29 +38,33 @@ CLI::App& add_cluster_command(CommandLine& command_line, const std::string& name
 CLI::App& add_waiting_command(CommandLine& command_line, const std::string& name,
                               const std::string& description, ClusterCommand body);
 
-// The options -N, --ec and --sync.
+// The options -N, --ec, --sync and --pool.
 struct PolicyOptions {
   std::optional<uint32_t> data_mirror_count;
   std::optional<Geometry> geometry;
   std::optional<SyncMode> sync_mode;
+  std::vector<std::string> pool_names;
 
   // Either of -N and --ec replaces both the mirrors and the parity of `policy`. --sync replaces its sync
-  // mode.
-  Policy apply_to(Policy policy) const;
+  // mode, and --pool its pools. Returns kRefused for an unknown pool.
+  Result<Policy> apply_to(Policy policy, const ClusterMap& map) const;
 };
 
 CLI::Option* add_mirror_count_option(CLI::App& command, PolicyOptions& options);
 CLI::Option* add_geometry_option(CLI::App& command, PolicyOptions& options);
+CLI::Option* add_pool_option(CLI::App& command, PolicyOptions& options);
 void add_policy_options(CLI::App& command, PolicyOptions& options);
 CLI::Option* add_timeout_option(CLI::App& command, std::optional<Duration>& timeout);
 
-// Returns kRefused if the policy is past a limit, or the cluster has too few failure domains for it.
+// Returns kRefused if the policy is past a limit, or one of its pools has too few failure domains for it.
 Status check_placement(Session& session, const Policy& policy);
 // Returns the resulting policy. With --dry-run, it only calls check_placement().
 Task<Result<Policy>> set_directory_policy(FileBatch& batch, const StoreEntry& directory,
                                           const PolicyOptions& options);
 Status check_server_name(const ClusterMap& map, const std::string& name);
 
-Json convert_policy_to_json(const Policy& policy);
+// Returns format_policy() with the pools, which it leaves out while the cluster has only one.
+std::string describe_policy(const Policy& policy, const ClusterMap& map);
+Json convert_policy_to_json(const Policy& policy, const ClusterMap& map);
 
 }  // namespace ridge

@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/table.h"
 #include "config/quantities.h"
+#include "layout/pools.h"
 #include "local/local_cluster.h"
 #include "root/format.h"
 
@@ -58,6 +59,7 @@ Status list_nodes(const GlobalOptions& global, const LocalArguments& arguments) 
     if (global.is_json) row["http_address"] = format_address(node.http_address);
     if (global.is_json)
       row["failure_domain"] = node.failure_domain.empty() ? Json() : Json(node.failure_domain);
+    if (global.is_json) row["pool"] = node.pool_name.empty() ? Json() : Json(node.pool_name);
     if (global.is_json) row["log"] = node.log_path;
     rows.push_back(std::move(row));
   }
@@ -68,6 +70,16 @@ Result<uint64_t> parse_target_capacity(std::string_view text) {
   RIDGE_ASSIGN(const uint64_t capacity_bytes, parse_size(text));
   if (capacity_bytes == 0 || capacity_bytes >= kMinTargetCapacityBytes) return capacity_bytes;
   return make_error(ErrorCode::kInvalidArgument, "the capacity '{}' is below the minimum of 4MiB", text);
+}
+
+Result<LocalPool> parse_pool(std::string_view text) {
+  const size_t colon_index = text.find(':');
+  if (colon_index == std::string_view::npos)
+    return make_error(ErrorCode::kInvalidArgument, "the pool '{}' is not NAME:COUNT, such as flash:12", text);
+  LocalPool pool{std::string(text.substr(0, colon_index))};
+  RIDGE_TRY(validate_pool_name(pool.name));
+  RIDGE_ASSIGN(pool.server_count, parse_count(text.substr(colon_index + 1), 1, kMaxLocalStorageCount));
+  return pool;
 }
 
 CLI::App& add_local_command(CommandLine& command_line, const std::string& name,
@@ -86,6 +98,21 @@ void add_up_options(CLI::App& command, LocalClusterOptions& options) {
   const auto add_count = [&](const char* name, std::optional<uint32_t>& count, uint32_t maximum,
                              const char* help) { add_count_option(command, name, count, 1, maximum, help); };
   add_count("--storage", options.storage_count, kMaxLocalStorageCount, "Storage servers (default: 12)");
+  const auto add_pools = [&options](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) {
+      Result<LocalPool> pool = parse_pool(text);
+      if (!pool) throw CLI::ValidationError("--pool", pool.error().message);
+      options.pools.push_back(std::move(*pool));
+    }
+  };
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--pool", add_pools, "A pool and its servers; repeat it. The first is the default pool")
+      ->type_name("NAME:COUNT")
+      ->allow_extra_args(false)
+      ->excludes("--storage");
+  add_count("--group-size", options.placement_group_size, kMaxLocalStorageCount,
+            "Servers in a placement group (default: 25, or 60 with 8+3)");
   add_count("--meta", options.meta_count, kMaxLocalMetaCount, "Metadata nodes (default: 3)");
   add_count("--domains", options.domain_count, kMaxLocalStorageCount,
             "Failure domains rack-0, rack-1 and so on (default: one for each server)");

@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/mirror_splitter.h"
+#include "layout/pools.h"
 
 namespace ridge {
 namespace {
@@ -37,7 +38,9 @@ Task<Status> create_file(FileBatch& batch, const MirrorArguments& arguments, con
   RIDGE_CO_ASSIGN(Link link, co_await batch.get_resolver().resolve_link(operand.store_path));
   RIDGE_CO_ASSIGN(const InodeReply directory,
                   co_await session.get_namespace().get_inode(session.get_credentials(), link.directory_id));
-  const Policy policy = arguments.policy.apply_to(directory.attributes.policy.value_or(Policy{}));
+  const std::shared_ptr<const ClusterMap> map = session.get_connection().get_map();
+  RIDGE_CO_ASSIGN(const Policy policy,
+                  arguments.policy.apply_to(directory.attributes.policy.value_or(Policy{}), *map));
   RIDGE_CO_TRY(check_placement(session, policy));
   if (arguments.is_dry_run) {
     if (co_await batch.get_resolver().resolve_entry(operand.store_path, SymlinkMode::kNoFollow)) {
@@ -51,7 +54,7 @@ Task<Status> create_file(FileBatch& batch, const MirrorArguments& arguments, con
                                                  .mode = 0666,
                                                  .policy = policy}));
   }
-  batch.get_report().add_success(get_file_name(operand), "created with " + format_policy(policy));
+  batch.get_report().add_success(get_file_name(operand), "created with " + describe_policy(policy, *map));
   co_return {};
 }
 
@@ -84,12 +87,17 @@ Task<Status> extend_file(FileBatch& batch, const MirrorArguments& arguments, con
   const MirrorAction action = arguments.mirror_id     ? MirrorAction::kAddParity
                               : arguments.total_count ? MirrorAction::kExtendToTotal
                                                       : MirrorAction::kAddDataMirrors;
-  return apply_change(
+  std::optional<PoolId> pool_id;
+  for (const std::string& name : arguments.policy.pool_names) {
+    RIDGE_CO_ASSIGN(pool_id, resolve_pool_name(*batch.get_session().get_connection().get_map(), name));
+  }
+  co_return co_await apply_change(
       batch, entry,
       {.action = action,
        .mirror_id = arguments.mirror_id.value_or(MirrorId{}),
        .count = arguments.total_count.value_or(arguments.policy.data_mirror_count.value_or(1)),
-       .geometry = arguments.policy.geometry.value_or(Geometry())},
+       .geometry = arguments.policy.geometry.value_or(Geometry()),
+       .pool_id = pool_id},
       "");
 }
 
@@ -120,7 +128,10 @@ Task<Status> resync_file(FileBatch& batch, const MirrorArguments& arguments, con
 
 // A directory comes before its files, so that files created meanwhile have the new layout too.
 Task<Status> convert_entry(FileBatch& batch, const MirrorArguments& arguments, const StoreEntry& entry) {
-  const Policy policy = arguments.policy.apply_to(entry.attributes.policy.value_or(Policy{}));
+  const PolicyOptions& options = arguments.policy;
+  const std::shared_ptr<const ClusterMap> map = batch.get_session().get_connection().get_map();
+  RIDGE_CO_ASSIGN(const Policy policy, options.apply_to(entry.attributes.policy.value_or(Policy{}), *map));
+  const bool should_keep_mirrors = !options.data_mirror_count && !options.geometry;
   bool is_changed = entry.attributes.policy != policy;
   if (entry.attributes.type == FileType::kDirectory) {
     RIDGE_CO_TRY(co_await set_directory_policy(batch, entry, arguments.policy));
@@ -128,12 +139,16 @@ Task<Status> convert_entry(FileBatch& batch, const MirrorArguments& arguments, c
     RIDGE_CO_ASSIGN(is_changed, co_await batch.get_session().get_file_admin().convert_mirrors(
                                     entry.attributes.inode_id, policy,
                                     {.is_dry_run = arguments.is_dry_run,
-                                     .should_keep_sync_mode = !arguments.policy.sync_mode}));
+                                     .should_keep_sync_mode = !options.sync_mode,
+                                     .should_keep_pools = options.pool_names.empty(),
+                                     .should_keep_mirrors = should_keep_mirrors}));
   }
-  const std::string text = arguments.policy.sync_mode ? format_policy(policy)
-                                                      : fmt::format("-N {}{}", policy.data_mirror_count,
-                                                                    format_parity_option(policy.geometry));
-  batch.get_report().add_success(get_file_name(entry), (is_changed ? "converted to " : "already has ") + text,
+  std::string text;
+  if (!should_keep_mirrors)
+    text = fmt::format(" -N {}{}", policy.data_mirror_count, format_parity_option(policy.geometry));
+  if (options.sync_mode) text += fmt::format(" --sync {}", format_sync_mode(policy.sync_mode));
+  if (!options.pool_names.empty()) text += fmt::format(" --pool {}", fmt::join(options.pool_names, ","));
+  batch.get_report().add_success(get_file_name(entry), (is_changed ? "converted to" : "already has") + text,
                                  {{"changed", is_changed}});
   co_return {};
 }
@@ -275,8 +290,15 @@ class MirrorCommands {
                                           "Add data mirrors until there are this many")
                              ->excludes(count);
     CLI::Option* geometry = add_geometry_option(command, arguments_->policy);
+    CLI::Option* pool = add_pool_option(command, arguments_->policy)
+                            ->description("Pool of the new mirrors (default: that of the first mirror)")
+                            ->type_name("NAME");
+    command.callback([arguments = arguments_] {
+      if (arguments->policy.pool_names.size() > 1) throw CLI::ValidationError("--pool takes one NAME");
+    });
     add_id_option(command)
         ->description("Add parity to this data mirror")
+        ->excludes(pool)
         ->excludes(count)
         ->excludes(total)
         ->needs(geometry);
@@ -317,7 +339,8 @@ class MirrorCommands {
         kMutation, run_convert);
     add_policy_options(command, arguments_->policy);
     command.callback([&command] {
-      if (command.count("-N") + command.count("--ec") == 0) throw CLI::RequiredError("-N or --ec");
+      if (command.count("-N") + command.count("--ec") + command.count("--pool") == 0)
+        throw CLI::RequiredError("-N or --ec or --pool");
     });
   }
 

@@ -231,8 +231,9 @@ Task<Status> run_remove(FileBatch& batch, const RemoveArguments& arguments) {
 
 Task<Status> set_policy(FileBatch& batch, const PolicyArguments& arguments, const StoreEntry& directory) {
   RIDGE_CO_ASSIGN(const Policy policy, co_await set_directory_policy(batch, directory, arguments.policy));
-  batch.get_report().add_success(get_file_name(directory), format_policy(policy),
-                                 convert_policy_to_json(policy));
+  const ClusterMap& map = *batch.get_session().get_connection().get_map();
+  batch.get_report().add_success(get_file_name(directory), describe_policy(policy, map),
+                                 convert_policy_to_json(policy, map));
   co_return {};
 }
 
@@ -246,8 +247,9 @@ Task<Status> run_policy_set(FileBatch& batch, const PolicyArguments& arguments) 
 Task<Status> print_policy(FileBatch& batch, const StoreEntry& directory) {
   const Policy policy = directory.attributes.policy.value_or(Policy{});
   Json object = {{"path", directory.path}};
-  object.update(convert_policy_to_json(policy));
-  batch.get_report().add_object(object, fmt::format("{}: {}", directory.text, format_policy(policy)));
+  const ClusterMap& map = *batch.get_session().get_connection().get_map();
+  object.update(convert_policy_to_json(policy, map));
+  batch.get_report().add_object(object, fmt::format("{}: {}", directory.text, describe_policy(policy, map)));
   co_return {};
 }
 

@@ -33,6 +33,8 @@ struct NodeArguments {
   std::string data_directory;
   bool should_format = false;
   std::string failure_domain;
+  std::string pool_name;
+  std::string media;
   std::vector<std::string> target_directories;
   std::optional<uint64_t> target_capacity_bytes;
 };
@@ -56,6 +58,8 @@ Result<NodeConfig> prepare_node(const GlobalOptions& global, const NodeArguments
   override_setting(config.node.listen_host, arguments.listen_host);
   override_setting(config.data_directory, arguments.data_directory);
   override_setting(config.failure_domain, arguments.failure_domain);
+  override_setting(config.pool_name, arguments.pool_name);
+  override_setting(config.media, arguments.media);
   override_setting(config.target_directories, arguments.target_directories);
   config.node.address = arguments.address.value_or(config.node.address);
   config.http_address = arguments.http_address.value_or(config.http_address);
@@ -156,6 +160,13 @@ void add_server_processes(CommandLine& command_line) {
       .add_option("--target", arguments->target_directories, "Directory on one disk; repeat it for each disk")
       ->type_name("DIR");
   storage.add_option("--failure-domain", arguments->failure_domain, "Host or rack (default: the name)");
+  storage
+      .add_option("--pool", arguments->pool_name, "Pool of the targets (default: the cluster's default pool)")
+      ->type_name("NAME");
+  storage
+      .add_option("--media", arguments->media,
+                  "flash or disk (default: disk if the pool's name starts with disk or hdd)")
+      ->type_name("KIND");
   add_parsed_option(storage, "--capacity", arguments->target_capacity_bytes, parse_size,
                     "Capacity of each target (default: its file system)")
       ->type_name("SIZE");

@@ -1,4 +1,4 @@
-// status, df and resync.
+// status, df, pool and resync.
 
 #include <unistd.h>
 
@@ -9,6 +9,7 @@
 #include "cli/wait_report.h"
 #include "config/client_config.h"
 #include "report/cluster_description.h"
+#include "report/pool_description.h"
 #include "report/server_summary.h"
 #include "runtime/real/real_runtime.h"
 
@@ -32,6 +33,13 @@ std::string format_status(const Json& status) {
                               format_value("", disk.at("directory")), format_value("", disk.at("server")),
                               format_value("", disk.at("target_id")), format_value("", disk.at("reason")));
   }
+  std::string pool_lines;
+  for (const Json& pool : status.at("pools")) {
+    pool_lines += fmt::format("pool         {}: {} stored, {} available; placement groups: {}\n",
+                              format_value("", pool.at("name")), format_size(pool.at("stored_bytes")),
+                              format_size(pool.at("available_bytes")),
+                              format_value("", pool.at("placement_group_count")));
+  }
   return fmt::format(
       "{}\n\n"
       "unprotected  {} files, {}; the oldest has waited {} s\n"
@@ -39,7 +47,9 @@ std::string format_status(const Json& status) {
       "damaged      {} files degraded, {} unavailable, {} lost, {} with a failed save\n"
       "servers      {}; down: {}; failed: {}; slow: {}; half-connected: {}; in maintenance: {}\n{}"
       "metadata     down: {}; low on disk space: {}; shards that do not answer: {}\n"
-      "space        {} of files, {} stored, {} available\n",
+      "space        {} of files, {} stored, {} available\n{}"
+      "exposure     at most {:.1f}% of the losses of 6 servers at once lose a file; {} chunks are "
+      "displaced\n",
       get_text("summary"), get_text("unprotected_file_count"), get_text("unprotected_bytes"),
       get_text("oldest_queued_age_s"), get_text("queued_file_count"), get_text("unplaceable_file_count"),
       progress, get_text("degraded_file_count"), get_text("unavailable_file_count"),
@@ -47,7 +57,8 @@ std::string format_status(const Json& status) {
       get_text("down_servers"), get_text("failed_servers"), get_text("slow_servers"),
       get_text("half_connected_servers"), get_text("maintenance_servers"), disk_lines,
       get_text("down_meta_nodes"), get_text("low_space_meta_nodes"), get_text("unavailable_shards"),
-      get_text("logical_bytes"), get_text("stored_bytes"), get_text("available_bytes"));
+      get_text("logical_bytes"), get_text("stored_bytes"), get_text("available_bytes"), pool_lines,
+      100 * status.at("six_server_loss_probability").get<double>(), get_text("displaced_chunk_count"));
 }
 
 Task<Result<ExitCode>> fetch_status(Json& status, ClusterContext context) {
@@ -104,9 +115,18 @@ Task<Result<ExitCode>> run_df(ClusterContext context) {
   ClusterConnection& connection = context.session.get_connection();
   RIDGE_CO_ASSIGN(const ClusterView cluster, co_await fetch_cluster_view(connection));
   RIDGE_CO_ASSIGN(const ShardStatus status, co_await get_file_status(connection));
-  Json object = co_await describe_space(connection, cluster, status.counts);
+  Json object = describe_space(cluster, co_await fetch_root_policy(connection), status.counts);
   object["file_count"] = status.counts.file_count;
+  const std::vector<Json> pools = list_pool_rows(cluster);
+  if (context.is_json) object["pools"] = pools;
   context.output.write(format_rows({object}, context.is_json));
+  if (!context.is_json && pools.size() > 1) context.output.write('\n' + format_rows(pools, false));
+  co_return ExitCode::kSuccess;
+}
+
+Task<Result<ExitCode>> run_pool_list(ClusterContext context) {
+  RIDGE_CO_ASSIGN(const ClusterView cluster, co_await fetch_cluster_view(context.session.get_connection()));
+  context.output.write(format_rows(list_pool_rows(cluster), context.is_json));
   co_return ExitCode::kSuccess;
 }
 
@@ -145,6 +165,8 @@ Result<ExitCode> run_resync_wait(const GlobalOptions& global, const WaitArgument
 void add_status_commands(CommandLine& command_line) {
   command_line.add_command("status", "Show whether all data is safe now", run_status);
   add_cluster_command(command_line, "df", "Show used and available space", run_df);
+  command_line.add_group("pool", "Sets of targets, such as flash and disks");
+  add_cluster_command(command_line, "pool list", "List the pools and their space", run_pool_list);
 
   command_line.add_group("resync", "Control background resync");
   add_cluster_command(command_line, "resync pause", "Pause background resync; repair continues",

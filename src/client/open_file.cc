@@ -253,8 +253,10 @@ Task<Status> OpenFile::check_space(ByteRange range) {
 bool OpenFile::is_save_likely_to_fail(uint64_t byte_count) const {
   const uint64_t saved_size = handle_->writer->get_committed_attributes().size;
   if (saved_size < handle_->quota_probe_size && get_cached_attributes().size > saved_size) return true;
+  const auto& layout = handle_->writer->get_layout();
   return std::ranges::none_of(handle_->context.connection->get_map()->targets, [&](const TargetInfo& target) {
-    return is_target_usable(target) && target.available_bytes >= byte_count;
+    return (!layout || target.pool_id == get_primary_mirror(*layout).pool_id) && is_target_usable(target) &&
+           target.available_bytes >= byte_count;
   });
 }
 

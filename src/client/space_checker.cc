@@ -1,5 +1,6 @@
 #include "client/space_checker.h"
 
+#include "layout/pools.h"
 #include "layout/writable_space.h"
 #include "runtime/task_group.h"
 
@@ -18,18 +19,24 @@ Task<Status> SpaceChecker::check_space(FileLayout layout, uint64_t byte_count) {
     std::ignore = co_await with_timeout(kMapRefreshTimeout, connection_.refresh_map());
     next_refresh_time_ = get_time() + kMaxMapAge;
   }
-  BytesByDomain available_bytes_by_domain;
-  for (const TargetInfo& target : connection_.get_map()->targets) {
-    if (is_target_usable(target)) available_bytes_by_domain[target.domain_id] += target.available_bytes;
+  const ClusterMap& map = *connection_.get_map();
+  BytesByPool available_bytes;
+  for (const TargetInfo& target : map.targets) {
+    if (is_target_usable(target)) available_bytes[target.pool_id][target.domain_id] += target.available_bytes;
   }
   // The bound keeps the sum for the widest layout below 2^64.
   byte_count = std::min(byte_count, kMaxFileSize / 64);
-  const uint64_t required_bytes = byte_count + get_redundancy_bytes(layout, byte_count);
-  const uint64_t usable_bytes = count_placeable_bytes(available_bytes_by_domain, layout);
-  if (usable_bytes >= required_bytes) co_return {};
-  co_return make_error(ErrorCode::kNoSpace,
-                       "{} bytes need {} with their mirrors and parity, but only {} of those can be placed",
-                       byte_count, required_bytes, usable_bytes);
+  for (const PoolId pool_id : list_synchronized_pools(layout)) {
+    const FileLayout mirrors = select_pool_mirrors(layout, pool_id);
+    const uint64_t required_bytes = byte_count + get_redundancy_bytes(mirrors, byte_count);
+    const uint64_t usable_bytes = count_placeable_bytes(available_bytes[pool_id], mirrors);
+    if (usable_bytes >= required_bytes) continue;
+    co_return make_error(
+        ErrorCode::kNoSpace,
+        "{} bytes need {} with their mirrors and parity, but only {} of those can be placed in pool {}",
+        byte_count, required_bytes, usable_bytes, get_pool_name(map, pool_id));
+  }
+  co_return {};
 }
 
 }  // namespace ridge

@@ -36,6 +36,7 @@ Result<ClusterMap> apply_map_changes(ClusterMap map, ClusterMap changes) {
   map.cluster_id = changes.cluster_id;
   map.meta_thread_count = changes.meta_thread_count;
   map.format_version = changes.format_version;
+  map.pools = std::move(changes.pools);
   for (MetaNodeInfo& change : changes.meta_nodes) {
     auto node = std::ranges::lower_bound(map.meta_nodes, change.id, {}, &MetaNodeInfo::id);
     if (node == map.meta_nodes.end() || node->id != change.id) node = map.meta_nodes.emplace(node);

@@ -36,10 +36,49 @@ struct TargetFill {
   TargetId id{};
   double capacity_bytes = 0;
   double live_bytes = 0;
+  PoolId pool_id{};
+  PlacementGroupId group_id{};
   double share_bytes = 0;
-
-  double get_excess_bytes() const { return live_bytes - share_bytes; }
+  double excess_bytes = 0;  // Negative for a deficit.
 };
+
+// Targets that are balanced against each other, the one with the most excess first.
+using FillSet = std::vector<TargetFill>;
+
+enum class Level : uint8_t {
+  kPool,           // Each target against its pool. This decides whether anything moves.
+  kBetweenGroups,  // Each target has a part of the excess of its placement group. Whole stripes move.
+  kWithinGroup,    // Each target against its placement group. Single blobs move.
+};
+
+std::vector<FillSet> make_fill_sets(std::span<const TargetFill> fills, Level level) {
+  using Key = std::pair<PoolId, std::optional<PlacementGroupId>>;
+  absl::btree_map<Key, TargetFill> totals;
+  for (const TargetFill& fill : fills) {
+    for (const Key& key : {Key(fill.pool_id, std::nullopt), Key(fill.pool_id, fill.group_id)}) {
+      totals[key].capacity_bytes += fill.capacity_bytes;
+      totals[key].live_bytes += fill.live_bytes;
+    }
+  }
+  absl::btree_map<Key, FillSet> sets_by_key;
+  for (TargetFill fill : fills) {
+    const auto get_share_bytes = [&](const Key& key) {
+      return totals[key].live_bytes * fill.capacity_bytes / std::max(totals[key].capacity_bytes, 1.0);
+    };
+    const Key group_key(fill.pool_id, fill.group_id);
+    const Key key = level == Level::kWithinGroup ? group_key : Key(fill.pool_id, std::nullopt);
+    fill.excess_bytes = (level == Level::kBetweenGroups ? get_share_bytes(group_key) : fill.live_bytes) -
+                        get_share_bytes(key);
+    fill.share_bytes = get_share_bytes(key);
+    sets_by_key[key].push_back(fill);
+  }
+  std::vector<FillSet> sets;
+  for (auto& [key, set] : sets_by_key) {
+    std::ranges::stable_sort(set, std::greater(), &TargetFill::excess_bytes);
+    sets.push_back(std::move(set));
+  }
+  return sets;
+}
 
 class Rebalancer {
  public:
@@ -48,18 +87,22 @@ class Rebalancer {
 
   Task<Result<RebalanceResult>> run(RebalanceOptions options) {
     RIDGE_CO_ASSIGN(std::vector<TargetFill> fills, co_await measure_targets());
-    if (!is_uneven(fills, options.tolerance, is_background_ ? kMinBackgroundDeviation : 0)) co_return result_;
-    for (const TargetFill& fill : fills) {
-      result_.overfull_target_count += fill.get_excess_bytes() > 0;
-      result_.excess_bytes += static_cast<uint64_t>(std::max(fill.get_excess_bytes(), 0.0));
+    for (const FillSet& pool : make_fill_sets(fills, Level::kPool)) {
+      if (!is_uneven(pool, options.tolerance, is_background_ ? kMinBackgroundDeviation : 0)) continue;
+      uneven_pool_ids_.push_back(pool.front().pool_id);
+      for (const TargetFill& fill : pool) {
+        result_.overfull_target_count += fill.excess_bytes > 0;
+        result_.excess_bytes += static_cast<uint64_t>(std::max(fill.excess_bytes, 0.0));
+      }
     }
-    while (!options.is_dry_run && is_uneven(fills, options.tolerance / 2, 0)) {
-      const uint64_t previous_bytes = result_.moved_bytes;
-      co_await run_pass(fills);
-      RIDGE_CO_TRY(status_);
-      if (result_.moved_bytes == previous_bytes) break;
+    if (options.is_dry_run) co_return result_;
+    RIDGE_CO_TRY(co_await run_passes(fills, Level::kBetweenGroups, options.tolerance / 4));
+    if (result_.moved_bytes > 0) {
+      // A source has counted whole stripes as its own, so only the deletions show what each target has lost.
+      co_await sleep_for(kMaxDeletionDelay + 1s);
       RIDGE_CO_ASSIGN(fills, co_await measure_targets());
     }
+    RIDGE_CO_TRY(co_await run_passes(fills, Level::kWithinGroup, options.tolerance / 2));
     co_return result_;
   }
 
@@ -71,12 +114,26 @@ class Rebalancer {
 
   static bool is_uneven(std::span<const TargetFill> fills, double share_fraction, double capacity_fraction) {
     return std::ranges::any_of(fills, [&](const TargetFill& fill) {
-      return std::abs(fill.get_excess_bytes()) >
+      return std::abs(fill.excess_bytes) >
              std::max(share_fraction * fill.share_bytes, capacity_fraction * fill.capacity_bytes);
     });
   }
 
-  // Returns the writable targets, the one with the most excess first.
+  // Keeps `fills` current.
+  Task<Status> run_passes(std::vector<TargetFill>& fills, Level level, double tolerance) {
+    while (true) {
+      const uint64_t previous_bytes = result_.moved_bytes;
+      for (const FillSet& set : make_fill_sets(fills, level)) {
+        if (std::ranges::count(uneven_pool_ids_, set.front().pool_id) > 0 && is_uneven(set, tolerance, 0))
+          co_await run_pass(set);
+        RIDGE_CO_TRY(status_);
+      }
+      if (result_.moved_bytes == previous_bytes) co_return {};
+      RIDGE_CO_ASSIGN(fills, co_await measure_targets());
+    }
+  }
+
+  // Returns the writable targets.
   Task<Result<std::vector<TargetFill>>> measure_targets() {
     RIDGE_CO_ASSIGN(const GetClusterStatusReply cluster,
                     co_await connection_.call_shard(
@@ -86,31 +143,25 @@ class Rebalancer {
       return get_time() - entry.second.last_move_time > kMaxDeletionDelay;
     });
     std::vector<TargetFill> fills;
-    TargetFill total;
     for (const TargetReport& report : cluster.targets) {
       const TargetInfo* target = cluster.map.find_target(report.id);
       if (target == nullptr || !is_target_writable(*target) || !report.is_reachable) continue;
-      TargetFill& fill =
-          fills.emplace_back(report.id, report.status.capacity_bytes, report.status.live_bytes);
+      TargetFill& fill = fills.emplace_back(report.id, report.status.capacity_bytes, report.status.live_bytes,
+                                            target->pool_id, target->group_id);
       if (const auto source = sources_.find(report.id); source != sources_.end())
         fill.live_bytes = std::min(fill.live_bytes, source->second.live_bytes);
-      total.capacity_bytes += fill.capacity_bytes;
-      total.live_bytes += fill.live_bytes;
     }
-    for (TargetFill& fill : fills)
-      fill.share_bytes = total.live_bytes * fill.capacity_bytes / std::max(total.capacity_bytes, 1.0);
-    std::ranges::stable_sort(fills, std::greater(), &TargetFill::get_excess_bytes);
     co_return fills;
   }
 
   // Workers spread blobs about evenly over the destinations, so only targets with a similar deficit take
   // part.
   Task<> run_pass(std::span<const TargetFill> fills) {
-    const double max_deficit_bytes = -fills.back().get_excess_bytes();
+    const double max_deficit_bytes = -fills.back().excess_bytes;
     std::vector<TargetId> excluded_target_ids;
     double budget_bytes = 0;
     for (const TargetFill& fill : fills) {
-      const double deficit_bytes = -fill.get_excess_bytes();
+      const double deficit_bytes = -fill.excess_bytes;
       if (deficit_bytes < max_deficit_bytes / 2 || sources_.contains(fill.id)) {
         excluded_target_ids.push_back(fill.id);
       } else {
@@ -119,7 +170,7 @@ class Rebalancer {
     }
     TaskGroup tasks;
     for (const TargetFill& fill : fills) {
-      const double byte_count = std::min(fill.get_excess_bytes(), budget_bytes);
+      const double byte_count = std::min(fill.excess_bytes, budget_bytes);
       if (byte_count < 1 || !status_) break;
       budget_bytes -= byte_count;
       tasks.spawn(evacuate_target(fill, {fill.id, static_cast<uint64_t>(byte_count), {}, excluded_target_ids},
@@ -179,6 +230,7 @@ class Rebalancer {
 
   ClusterConnection& connection_;
   bool is_background_;
+  std::vector<PoolId> uneven_pool_ids_;
   absl::btree_map<TargetId, Source> sources_;  // Of the moves whose old blobs may still exist.
   Semaphore yield_mutex_{1};
   TimePoint next_poll_time_ = TimePoint::min();

@@ -1,6 +1,6 @@
 #pragma once
 
-// Moves blobs until each target holds its share: the same fraction of its capacity as the whole cluster.
+// Moves blobs until each target holds its share: the same fraction of its capacity as its whole pool.
 
 #include "cluster/connection.h"
 #include "protocol/space_messages.h"
@@ -21,7 +21,8 @@ struct RebalanceResult {
   uint64_t moved_bytes = 0;
 };
 
-// Returns once every target is within half of the tolerance, or no blob can move.
+// Returns once every target is within half of the tolerance of its placement group, and every group
+// within a quarter of it, or no blob can move.
 Task<Result<RebalanceResult>> rebalance_targets(ClusterConnection& connection, RebalanceOptions options = {});
 
 // Checks the targets at each `interval`, and rebalances them if they stay uneven. It moves few blobs at a

@@ -30,6 +30,9 @@ std::string format_node_config(const NodeConfig& config) {
   add_duration("scrub_interval", config.target.scrub_interval, defaults.target.scrub_interval);
   add_integer("scrub_rate", config.target.scrub_bytes_per_second, defaults.target.scrub_bytes_per_second);
   add_integer("resync_share_percent", config.files.resync_share_percent, defaults.files.resync_share_percent);
+  add_integer("placement_group_size", config.root.placement_group_size, defaults.root.placement_group_size);
+  if (!config.root.default_pool_name.empty())
+    text += fmt::format("default_pool = {}\n", quote_setting(config.root.default_pool_name));
   add_integer("meta_cache_size", config.meta_cache_bytes, defaults.meta_cache_bytes);
   add_integer("target_capacity", config.target.capacity_bytes, defaults.target.capacity_bytes);
   add_integer("target_cache_size", config.target.cache_bytes, defaults.target.cache_bytes);

@@ -8,6 +8,7 @@
 
 #include "config/settings.h"
 #include "config/small_file.h"
+#include "layout/pools.h"
 
 namespace ridge {
 namespace {
@@ -35,6 +36,12 @@ void read_meta_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_duration("failure_delay", config.root.failure_delay);
   reader.read_duration("meta_failure_delay", config.root.meta_failure_delay);
   reader.read_duration("disk_timeout", config.root.disk_timeout);
+  reader.read_count("placement_group_size", config.root.placement_group_size, 0, 1'000'000);
+  reader.read_string("default_pool", config.root.default_pool_name);
+  if (reader.has_key("default_pool")) {
+    if (const Status status = validate_pool_name(config.root.default_pool_name); !status)
+      reader.reject_value("default_pool", status.error().message);
+  }
   reader.read_count("resync_share_percent", config.files.resync_share_percent, 0, 10000);
   reader.read_duration("rebalance_interval", config.files.rebalance_interval, /*allows_zero=*/true);
   reader.read_count("domain_count", config.format.domain_count, 1, UINT32_MAX);
@@ -46,6 +53,8 @@ void read_meta_settings(SettingsReader& reader, NodeConfig& config) {
 
 void read_storage_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_string("failure_domain", config.failure_domain);
+  reader.read_string("pool", config.pool_name);
+  reader.read_string("media", config.media);
   reader.read_paths("targets", config.target_directories);
   reader.read_size("target_capacity", config.target.capacity_bytes);
   reader.read_size("target_cache_size", config.target.cache_bytes);
@@ -125,9 +134,16 @@ Result<StorageServerOptions> make_storage_server_options(const NodeConfig& confi
     return make_error(ErrorCode::kInvalidArgument,
                       "no target: pass --target DIRECTORY for each disk or set targets");
   }
-  StorageServerOptions options{.node = config.node,
-                               .failure_domain = config.failure_domain,
-                               .thread_count = config.storage_thread_count};
+  if (!config.media.empty() && config.media != "flash" && config.media != "disk")
+    return make_error(ErrorCode::kInvalidArgument, "invalid media {:?}: expected flash or disk",
+                      config.media);
+  const bool has_disk_name = config.pool_name.starts_with("disk") || config.pool_name.starts_with("hdd");
+  StorageServerOptions options{
+      .node = config.node,
+      .failure_domain = config.failure_domain,
+      .thread_count = config.storage_thread_count,
+      .pool_name = config.pool_name,
+      .is_rotational = config.media.empty() ? has_disk_name : config.media == "disk"};
   if (options.node.name.empty()) options.node.name = get_host_name();
   if (options.node.address.host.empty()) options.node.address.host = get_host_name();
   if (options.node.address.port == 0) options.node.address.port = kDefaultStoragePort;

@@ -25,6 +25,8 @@ struct NodeConfig {
   ClusterFormat format;  // Entry i of `node.meta_addresses` is the initial node "meta-i".
   // Storage servers.
   std::string failure_domain;
+  std::string pool_name;
+  std::string media;  // "flash" or "disk". Empty follows the name of the pool.
   std::vector<std::string> target_directories;
   uint32_t storage_thread_count = 1;
   TargetOptions target;  // For each target. It has no directory.

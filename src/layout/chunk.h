@@ -77,6 +77,15 @@ struct ChunkCopy {
   bool operator==(const ChunkCopy&) const = default;
 };
 
+// The copies and parity that resync still has to write to one pool.
+struct PoolDemand {
+  PoolId pool_id{};
+  uint64_t byte_count = 0;
+  uint32_t domain_count = 0;  // The failure domains that a chunk then needs there.
+
+  bool operator==(const PoolDemand&) const = default;
+};
+
 // Derived when the chunk is stored, from the layout and the cluster map of that moment. Targets that are only
 // down do not count as damage here.
 struct ChunkFlags {
@@ -87,7 +96,7 @@ struct ChunkFlags {
   bool is_lost = false;       // Some current bytes have no source.
   absl::InlinedVector<MirrorId, 4> current_mirror_ids;
   // The size of the copies and parity that resync still has to write, and the failure domains that the chunk
-  // then needs. Both are zero if no mirror is stale.
+  // then needs in kDefaultPool. Both are zero if no mirror is stale.
   uint32_t deferred_bytes = 0;
   uint32_t domain_count = 0;
   uint32_t hole_block_count = 0;  // The blocks without current data. Zero in a record of format version 1.
@@ -95,6 +104,8 @@ struct ChunkFlags {
   bool is_colocated = false;              // See has_colocated_blobs().
   // Another domain has space for a colocated blob. The chunk is protected without that move.
   bool needs_separation = false;
+  bool is_displaced = false;             // See has_displaced_blobs(). It queues no work.
+  std::vector<PoolDemand> pool_demands;  // The parts of `deferred_bytes` outside of kDefaultPool.
 
   bool needs_work() const {
     return needs_resync || needs_repair || is_candidate_unprotected || needs_separation;

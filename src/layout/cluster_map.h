@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "layout/pool_id.h"
 #include "runtime/network.h"
 
 namespace ridge {
@@ -39,6 +40,9 @@ struct TargetInfo {
   uint64_t resync_reserve_bytes = 0;
   // It is kFailed because an operator failed it or replaced its disk, and not only by the failure delay.
   bool is_declared_lost = false;
+  PoolId pool_id{};  // Never changes.
+  PlacementGroupId group_id{};
+  bool is_rotational = false;
 };
 
 struct ServerInfo {
@@ -73,6 +77,13 @@ struct ShardInfo {
   std::vector<MetaNodeId> replicas;  // The first is the preferred leader.
 };
 
+struct PoolInfo {
+  PoolId id{};
+  std::string name;
+  uint64_t reserved_bytes =
+      0;  // What each target keeps free for the copies and parity that files still lack.
+};
+
 // The membership of the cluster. Entries are never removed and ids are dense: the entry with id n is at
 // index n - 1, except in `shards`, where it is at index n because the root group comes first.
 // `meta_nodes` is only sorted by id, because a restore or an override skips ids.
@@ -85,6 +96,7 @@ struct ClusterMap {
   std::vector<ServerInfo> servers;
   std::vector<TargetInfo> targets;
   uint32_t format_version = 0;  // Every node supports it. It never falls.
+  std::vector<PoolInfo> pools;  // Every update of the map has all of them.
 
   // Returns null if this version of the map does not have the target.
   const TargetInfo* find_target(TargetId id) const {

@@ -129,7 +129,7 @@ class LayoutEditor {
   // Mirrors. Refusals are kRefused, and say why and what to do.
 
   // Adds `count` data mirrors, each with parity if `geometry` has any.
-  Status add_data_mirrors(uint32_t count, Geometry geometry);
+  Status add_data_mirrors(uint32_t count, Geometry geometry, PoolId pool_id = kDefaultPool);
   Status add_parity_mirror(MirrorId source_mirror_id, Geometry geometry);
   Status set_mirror_flags(MirrorId mirror_id, MirrorFlagChange change);
   void set_sync_mode(SyncMode sync_mode);
@@ -187,7 +187,7 @@ class LayoutEditor {
 
   Mirror& get_mirror(MirrorId mirror_id);
   Result<const Mirror*> require_mirror(MirrorId mirror_id) const;
-  Status change_mirrors(FileLayout changed_layout);
+  Status change_mirrors(FileLayout changed_layout, PoolId changed_pool_id);
   Status check_remaining_copy(MirrorId mirror_id, std::span<const MirrorId> unconfirmed_mirror_ids) const;
   void erase_mirror(MirrorId mirror_id);
 

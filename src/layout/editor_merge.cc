@@ -38,7 +38,8 @@ void LayoutEditor::adopt_new_mirrors(const FileLayout& source) {
                                .kind = mirror.kind,
                                .newest_chunk_generation = layout_.data_generation,
                                .source_mirror_id = mirror.source_mirror_id,
-                               .geometry = mirror.geometry});
+                               .geometry = mirror.geometry,
+                               .pool_id = mirror.pool_id});
     layout_.next_mirror_id = to_integer(mirror.id) + 1;
     recheck_all_chunks();
   }

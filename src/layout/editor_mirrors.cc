@@ -6,6 +6,7 @@
 
 #include "base/simulation_hooks.h"
 #include "layout/editor.h"
+#include "layout/pools.h"
 #include "layout/restore.h"
 
 namespace ridge {
@@ -80,13 +81,14 @@ void LayoutEditor::recheck_all_chunks() {
   start_sweep({.kind = Sweep::Kind::kRecheck, .range = {0, kMaxFileSize}});
 }
 
-Status LayoutEditor::change_mirrors(FileLayout changed_layout) {
+Status LayoutEditor::change_mirrors(FileLayout changed_layout, PoolId changed_pool_id) {
   const uint32_t required_count = get_required_domain_count(changed_layout);
   if (const uint32_t domain_count = count_usable_domains(map_); required_count > domain_count) {
     return make_error(ErrorCode::kRefused,
                       "the layout cannot be placed: it needs {} failure domains, and the cluster has {}",
                       required_count, domain_count);
   }
+  RIDGE_TRY(check_pool_placement(changed_layout, changed_pool_id, map_));
   layout_ = std::move(changed_layout);
   recheck_all_chunks();
   if (layout_.size == 0) advance_current_mirrors({});
@@ -94,7 +96,7 @@ Status LayoutEditor::change_mirrors(FileLayout changed_layout) {
   return {};
 }
 
-Status LayoutEditor::add_data_mirrors(uint32_t count, Geometry geometry) {
+Status LayoutEditor::add_data_mirrors(uint32_t count, Geometry geometry, PoolId pool_id) {
   RIDGE_TRY(validate_geometry(geometry));
   if (count == 0) return {};
   const auto old_count =
@@ -104,11 +106,11 @@ Status LayoutEditor::add_data_mirrors(uint32_t count, Geometry geometry) {
                       old_count, count, kMaxDataMirrorCount);
   }
   FileLayout changed_layout = layout_;
-  for (uint32_t index = 0; index < count; ++index) append_mirror(changed_layout, {});
+  for (uint32_t index = 0; index < count; ++index) append_mirror(changed_layout, {.pool_id = pool_id});
   for (uint32_t index = 0; geometry.has_parity() && index < count; ++index) {
     append_parity_mirror(changed_layout, MirrorId{layout_.next_mirror_id + index}, geometry);
   }
-  return change_mirrors(std::move(changed_layout));
+  return change_mirrors(std::move(changed_layout), pool_id);
 }
 
 Status LayoutEditor::add_parity_mirror(MirrorId source_mirror_id, Geometry geometry) {
@@ -126,7 +128,7 @@ Status LayoutEditor::add_parity_mirror(MirrorId source_mirror_id, Geometry geome
   }
   FileLayout changed_layout = layout_;
   append_parity_mirror(changed_layout, source_mirror_id, geometry);
-  return change_mirrors(std::move(changed_layout));
+  return change_mirrors(std::move(changed_layout), source->pool_id);
 }
 
 Status LayoutEditor::set_mirror_flags(MirrorId mirror_id, MirrorFlagChange change) {

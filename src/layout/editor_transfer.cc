@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "layout/editor.h"
 #include "layout/restore.h"
 
@@ -43,6 +44,7 @@ FileLayout make_split_layout(const FileLayout& layout, MirrorId mirror_id) {
       make_file_layout({.geometry = get_mirror_geometry(layout, mirror_id), .sync_mode = layout.sync_mode});
   new_layout.mirrors.front().generation = new_layout.data_generation = mirror.generation;
   new_layout.mirrors.front().size = new_layout.size = mirror.size;
+  if (!RIDGE_IS_BUG_PLANTED("split-forgets-pool")) new_layout.mirrors.front().pool_id = mirror.pool_id;
   new_layout.is_receiving_chunks = true;
   if (is_mirror_current(layout, mirror)) new_layout.failed_save = layout.failed_save;
   return new_layout;
@@ -57,7 +59,8 @@ FileLayout make_staging_layout(const FileLayout& layout) {
                                   .is_preferred = mirror.id == get_primary_mirror(layout).id,
                                   .is_nosync = mirror.is_nosync,
                                   .source_mirror_id = mirror.source_mirror_id,
-                                  .geometry = mirror.geometry});
+                                  .geometry = mirror.geometry,
+                                  .pool_id = mirror.pool_id});
   }
   return new_layout;
 }

@@ -104,7 +104,8 @@ FileLayout make_file_layout(const Policy& policy) {
   FileLayout layout{.layout_version = 1, .next_mirror_id = 1, .sync_mode = policy.sync_mode};
   layout.mirrors.reserve(size_t{policy.data_mirror_count} * (policy.geometry.has_parity() ? 2 : 1));
   for (uint32_t index = 0; index < policy.data_mirror_count; ++index) {
-    layout.mirrors.push_back({.id = MirrorId{layout.next_mirror_id++}});
+    layout.mirrors.push_back(
+        {.id = MirrorId{layout.next_mirror_id++}, .pool_id = get_policy_pool(policy, index)});
   }
   for (uint32_t index = 0; policy.geometry.has_parity() && index < policy.data_mirror_count; ++index) {
     layout.mirrors.push_back({.id = MirrorId{layout.next_mirror_id++},

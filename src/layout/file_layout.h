@@ -29,6 +29,7 @@ struct Mirror {
   uint64_t current_chunk_count = 0;  // Stored chunks in which this mirror is current.
   MirrorId source_mirror_id{};       // Parity only.
   Geometry geometry;                 // Parity only.
+  PoolId pool_id{};                  // Data only: parity is in the pool of its source.
 
   bool operator==(const Mirror&) const = default;
 };

@@ -12,7 +12,7 @@
 namespace ridge {
 namespace {
 
-// Calls visitor(location, domain_id) for each intact blob of `copy` that `plan` leaves in place.
+// Calls visitor(location, target) for each intact blob of `copy` that `plan` leaves in place.
 template <typename Visitor>
 void visit_staying_units(const ChunkCopy& copy, const ResyncPlan& plan, const ClusterMap& map,
                          Visitor visitor) {
@@ -23,7 +23,7 @@ void visit_staying_units(const ChunkCopy& copy, const ResyncPlan& plan, const Cl
       const TargetInfo* target = map.find_target(blob.target_id);
       if (target != nullptr && !is_blob_lost(blob, map) &&
           std::ranges::count(plan.replaced_blob_ids, blob.blob_id) == 0) {
-        visitor(UnitLocation{copy.mirror_id, &layer, unit_index}, target->domain_id);
+        visitor(UnitLocation{copy.mirror_id, &layer, unit_index}, *target);
       }
       ++unit_index;
     });
@@ -39,8 +39,8 @@ std::vector<UnitLocation> list_colocated_units(const FileLayout& layout, const C
   for (const ChunkCopy& copy : chunk.copies) {
     const Mirror* mirror = find_mirror(layout, copy.mirror_id);
     if (copy.generation != chunk.generation || mirror == nullptr || mirror->is_nosync) continue;
-    visit_staying_units(copy, {}, map, [&](UnitLocation location, DomainId domain_id) {
-      if (!used_domains.emplace(location.layer->generation, domain_id).second)
+    visit_staying_units(copy, {}, map, [&](UnitLocation location, const TargetInfo& target) {
+      if (!used_domains.emplace(location.layer->generation, target.domain_id).second)
         colocated_units.push_back(location);
     });
   }
@@ -97,11 +97,18 @@ UnitSlot make_unit_slot(MirrorId mirror_id, const Layer& layer, size_t unit_inde
           unit_index < layer.units.size() ? get_unit_offsets(layer, unit_index) : RangeList()};
 }
 
+std::optional<PlacementGroupId> find_home_group(std::span<const PlacementGroupId> group_ids) {
+  if (group_ids.empty()) return std::nullopt;
+  return std::ranges::min(group_ids, {}, [&](PlacementGroupId group_id) {
+    return std::pair(-std::ranges::count(group_ids, group_id), group_id);
+  });
+}
+
 ChunkPlacement::ChunkPlacement(const Chunk& chunk, const ResyncPlan& plan, const ClusterMap& map)
     : requires_unused_domains_(plan.requires_unused_domains) {
   const auto add_copy = [&](const ChunkCopy& copy) {
-    visit_staying_units(copy, plan, map, [&](UnitLocation location, DomainId domain_id) {
-      add_unit(make_unit_slot(location.mirror_id, *location.layer, location.unit_index), domain_id);
+    visit_staying_units(copy, plan, map, [&](UnitLocation location, const TargetInfo& target) {
+      add_unit(make_unit_slot(location.mirror_id, *location.layer, location.unit_index), target);
     });
   };
   std::ranges::for_each(chunk.copies, add_copy);
@@ -110,8 +117,8 @@ ChunkPlacement::ChunkPlacement(const Chunk& chunk, const ResyncPlan& plan, const
   std::ranges::for_each(chunk.candidate_copies, add_copy);
 }
 
-void ChunkPlacement::add_unit(UnitSlot slot, DomainId domain_id) {
-  units_.push_back({std::move(slot), domain_id});
+void ChunkPlacement::add_unit(UnitSlot slot, const TargetInfo& target) {
+  units_.push_back({std::move(slot), target.domain_id, target.pool_id, target.group_id});
 }
 
 void ChunkPlacement::remove_unit(const UnitSlot& slot, DomainId domain_id) {
@@ -129,6 +136,14 @@ bool ChunkPlacement::is_allowed(const UnitSlot& slot, DomainId domain_id) const 
 
 bool ChunkPlacement::uses_domain(DomainId domain_id) const {
   return std::ranges::find(units_, domain_id, &PlacedUnit::domain_id) != units_.end();
+}
+
+std::optional<PlacementGroupId> ChunkPlacement::get_home_group(PoolId pool_id, Generation generation) const {
+  absl::InlinedVector<PlacementGroupId, 16> group_ids;
+  for (const PlacedUnit& unit : units_) {
+    if (unit.pool_id == pool_id && unit.slot.generation == generation) group_ids.push_back(unit.group_id);
+  }
+  return find_home_group(group_ids);
 }
 
 std::optional<std::vector<const TargetInfo*>> ChunkPlacement::match_targets(
@@ -166,8 +181,8 @@ std::vector<BlobId> find_misplaced_blobs(const Chunk& chunk, const ResyncPlan& p
     const bool awaits_fold =
         std::ranges::adjacent_find(copy.layers, {}, &Layer::generation) != copy.layers.end();
     if (copy.generation != chunk.generation || awaits_fold) continue;
-    visit_staying_units(copy, plan, map, [&](UnitLocation location, DomainId domain_id) {
-      units.push_back({{location.layer->generation, domain_id}, location});
+    visit_staying_units(copy, plan, map, [&](UnitLocation location, const TargetInfo& target) {
+      units.push_back({{location.layer->generation, target.domain_id}, location});
     });
   }
   std::ranges::stable_sort(units, {}, &Unit::group);
@@ -179,7 +194,7 @@ std::vector<BlobId> find_misplaced_blobs(const Chunk& chunk, const ResyncPlan& p
       const auto [mirror_id, layer, unit_index] = unit->location;
       UnitSlot slot = make_unit_slot(mirror_id, *layer, unit_index);
       if (placement.is_allowed(slot, group.second))
-        placement.add_unit(std::move(slot), group.second);
+        placement.add_unit(std::move(slot), *map.find_target(get_unit(*layer, unit_index).target_id));
       else
         blob_ids.push_back(get_unit(*layer, unit_index).blob_id);
     }
@@ -191,7 +206,7 @@ bool has_colocated_blobs(const FileLayout& layout, const Chunk& chunk, const Clu
   return !list_colocated_units(layout, chunk, map).empty();
 }
 
-bool accepts_colocated_blobs(const TargetInfo& target) {
+bool accepts_moved_blobs(const TargetInfo& target) {
   return is_target_writable(target) && !is_target_nearly_full(target);
 }
 
@@ -202,14 +217,15 @@ std::vector<BlobId> find_colocated_blobs(const FileLayout& layout, const Chunk& 
   // A worker also avoids the domains of stale copies and of those with nosync.
   absl::flat_hash_set<std::pair<Generation, DomainId>> used_domains;
   for (const ChunkCopy& copy : chunk.copies) {
-    visit_staying_units(copy, {}, map, [&](UnitLocation location, DomainId domain_id) {
-      used_domains.emplace(location.layer->generation, domain_id);
+    visit_staying_units(copy, {}, map, [&](UnitLocation location, const TargetInfo& target) {
+      used_domains.emplace(location.layer->generation, target.domain_id);
     });
   }
   std::vector<BlobId> blob_ids;
   for (const UnitLocation& unit : colocated_units) {
+    const PoolId pool_id = find_mirror(layout, unit.mirror_id)->pool_id;
     for (const TargetInfo& target : map.targets) {
-      if (!accepts_colocated_blobs(target) ||
+      if (target.pool_id != pool_id || !accepts_moved_blobs(target) ||
           !used_domains.emplace(unit.layer->generation, target.domain_id).second)
         continue;
       blob_ids.push_back(get_unit(*unit.layer, unit.unit_index).blob_id);

@@ -16,6 +16,11 @@ constexpr uint64_t kMinUnitSize = 8 * kKiB;
 
 }  // namespace
 
+PoolId get_policy_pool(const Policy& policy, size_t index) {
+  return policy.pool_ids.empty() ? kDefaultPool
+                                 : policy.pool_ids[std::min(index, policy.pool_ids.size() - 1)];
+}
+
 Result<Geometry> parse_geometry(std::string_view text) {
   const size_t plus_index = text.find('+');
   Geometry geometry;
@@ -53,6 +58,11 @@ Status validate_policy(const Policy& policy, uint32_t domain_count) {
   if (policy.sync_mode > SyncMode::kImmediate) {
     return make_error(ErrorCode::kInvalidArgument, "unknown sync mode {}", policy.sync_mode);
   }
+  if (policy.pool_ids.size() > 1 && policy.pool_ids.size() != policy.data_mirror_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the policy has {} pools and -N {}; name one pool, or one for each data mirror",
+                      policy.pool_ids.size(), policy.data_mirror_count);
+  }
   RIDGE_TRY(validate_geometry(policy.geometry));
   const uint32_t required_count = get_required_domain_count(make_file_layout(policy));
   if (required_count > domain_count) {
@@ -66,6 +76,7 @@ Status validate_policy(const Policy& policy, uint32_t domain_count) {
 }
 
 Policy get_default_policy(uint32_t domain_count) {
+  if (domain_count >= 100) return {.geometry = {8, 3}};  // See journal/530-placement-groups.md.
   if (domain_count >= 11) return {.geometry = {8, 2}};
   if (domain_count >= 7) return {.geometry = {4, 2}};
   return {.data_mirror_count = domain_count >= 2 ? 2U : 1U};

@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
+#include "layout/pool_id.h"
 
 namespace ridge {
 
@@ -27,9 +29,13 @@ struct Policy {
   uint32_t data_mirror_count = 1;
   Geometry geometry;
   SyncMode sync_mode = SyncMode::kDelayed;
+  std::vector<PoolId> pool_ids;  // One for all data mirrors, or one for each. Empty means kDefaultPool.
 
   bool operator==(const Policy&) const = default;
 };
+
+// Returns the pool of the data mirror with the zero-based `index`.
+PoolId get_policy_pool(const Policy& policy, size_t index);
 
 // Parses "8+2", and checks the limits.
 Result<Geometry> parse_geometry(std::string_view text);

@@ -6,6 +6,8 @@
 #include "layout/copy_plan.h"
 #include "layout/health.h"
 #include "layout/placement.h"
+#include "layout/pools.h"
+#include "layout/relocation.h"
 #include "layout/sources.h"
 
 namespace ridge {
@@ -194,7 +196,7 @@ bool is_plan_blocked(const FileLayout& layout, const Chunk& chunk, const Cluster
     const auto targets = placement.match_targets(slots, candidates);
     if (!targets) return true;
     for (size_t index = 0; index < slots.size(); ++index)
-      placement.add_unit(slots[index], (*targets)[index]->domain_id);
+      placement.add_unit(slots[index], *(*targets)[index]);
   }
   return false;
 }
@@ -215,25 +217,54 @@ bool needs_resync(const FileLayout& layout, const Chunk& chunk, const ClusterMap
          !find_misplaced_blobs(chunk, {}, map).empty();
 }
 
-// Sets the disk space that resync will add, with the padding of a fold and the overhead of each blob.
+// Returns the disk space that resync will add to `mirror`, with the padding of a fold and the overhead of
+// each blob.
+uint64_t count_deferred_bytes(const FileLayout& layout, const Chunk& chunk, const Mirror& mirror,
+                              uint64_t folded_bytes) {
+  const uint64_t byte_count = get_mirror_bytes(mirror, folded_bytes);
+  if (is_current_in_chunk(chunk, mirror)) {
+    return byte_count -
+           std::min(byte_count, get_mirror_bytes(mirror, count_bytes(get_current_copy(chunk).data_ranges)));
+  }
+  return byte_count +
+         kBlobOverheadBytes * (mirror.kind == MirrorKind::kParity
+                                   ? mirror.geometry.parity_unit_count
+                                   : get_unit_count(folded_bytes, get_mirror_geometry(layout, mirror.id)));
+}
+
 void derive_deferred_space(const FileLayout& layout, const Chunk& chunk, ChunkFlags& flags) {
   const ChunkCopy& copy = get_current_copy(chunk);
   if (flags.is_lost || !flags.needs_resync || copy.data_ranges.empty()) return;
   const uint64_t folded_bytes = count_bytes(get_folded_ranges(copy));
-  for (const Mirror& mirror : layout.mirrors) {
-    if (is_mirror_nosync(layout, mirror)) continue;
-    flags.deferred_bytes += get_mirror_bytes(mirror, folded_bytes);
-    if (is_current_in_chunk(chunk, mirror)) {
-      flags.deferred_bytes -= std::min(get_mirror_bytes(mirror, folded_bytes),
-                                       get_mirror_bytes(mirror, count_bytes(copy.data_ranges)));
-    } else {
-      flags.deferred_bytes +=
-          kBlobOverheadBytes * (mirror.kind == MirrorKind::kParity
-                                    ? mirror.geometry.parity_unit_count
-                                    : get_unit_count(folded_bytes, get_mirror_geometry(layout, mirror.id)));
+  const auto pool_ids = list_synchronized_pools(layout);
+  for (const PoolId pool_id : pool_ids) {
+    PoolDemand demand{pool_id};
+    for (const Mirror& mirror : layout.mirrors) {
+      if (!is_mirror_nosync(layout, mirror) && get_mirror_pool(layout, mirror) == pool_id)
+        demand.byte_count += count_deferred_bytes(layout, chunk, mirror, folded_bytes);
     }
+    if (demand.byte_count == 0) continue;
+    demand.domain_count = pool_ids.size() == 1
+                              ? get_required_domain_count(layout, folded_bytes)
+                              : get_required_domain_count(select_pool_mirrors(layout, pool_id), folded_bytes);
+    flags.deferred_bytes += demand.byte_count;
+    if (pool_id == kDefaultPool)
+      flags.domain_count = demand.domain_count;
+    else
+      flags.pool_demands.push_back(demand);
   }
-  if (flags.deferred_bytes > 0) flags.domain_count = get_required_domain_count(layout, folded_bytes);
+}
+
+// Confines `plan` to the destination of `scope`, unless it has other work than that move.
+void confine_move(const Chunk& chunk, const ResyncScope& scope, ResyncPlan& plan) {
+  const bool has_other_work = !plan.copies.empty() || has_blob(chunk, [&](const BlobRef& blob) {
+    return std::ranges::count(plan.replaced_blob_ids, blob.blob_id) > 0 &&
+           std::ranges::count(scope.evacuated_target_ids, blob.target_id) == 0;
+  });
+  if (has_other_work) return;
+  plan.destination = scope.destination;
+  // One blob may take the domain that another leaves.
+  plan.is_atomic = scope.evacuated_target_ids.size() > 1;
 }
 
 // True if some bytes would be lost with one more failure domain. Blobs on targets that are down still count.
@@ -303,6 +334,8 @@ ResyncPlan plan_resync(const FileLayout& layout, const Chunk& chunk, const Clust
       scope.only_mirror_ids.empty()) {
     plan = {.replaced_blob_ids = find_colocated_blobs(layout, chunk, map), .requires_unused_domains = true};
   }
+  if (scope.destination && !is_degraded) confine_move(chunk, scope, plan);
+  if (scope.should_relocate && plan.empty() && !is_degraded) return plan_relocation(layout, chunk, map);
   return plan;
 }
 
@@ -314,6 +347,7 @@ ChunkFlags derive_chunk_flags(const FileLayout& layout, const Chunk& chunk, cons
   flags.needs_resync = needs_resync(layout, chunk, map);
   flags.is_colocated = has_colocated_blobs(layout, chunk, map);
   flags.needs_separation = flags.is_colocated && !find_colocated_blobs(layout, chunk, map).empty();
+  flags.is_displaced = has_displaced_blobs(layout, chunk, map);
   flags.is_degraded = has_lost_current_blob(chunk, map);
   flags.is_lost = flags.is_degraded && !find_lost_ranges(chunk, map).empty();
   ResyncPlan repair_plan;

@@ -11,6 +11,16 @@
 
 namespace ridge {
 
+// The targets to which a move is confined.
+struct MoveDestination {
+  PoolId pool_id{};
+  std::optional<PlacementGroupId> group_id;  // Without it, the whole pool.
+
+  bool contains(const TargetInfo& target) const {
+    return target.pool_id == pool_id && target.group_id == group_id.value_or(target.group_id);
+  }
+};
+
 struct ResyncScope {
   // Leaves out-of-date mirrors as they are, and only replaces blobs. For use while resync is paused.
   bool is_repair_only = false;
@@ -24,6 +34,10 @@ struct ResyncScope {
   bool should_skip_nosync = false;
   // Sets ResyncPlan::is_degraded_fold.
   bool allows_degraded_fold = false;
+  std::optional<MoveDestination> destination;  // Of the blobs on `evacuated_target_ids`.
+  bool should_relocate = false;                // A chunk without other work gets plan_relocation().
+
+  bool is_move() const { return should_relocate || !evacuated_target_ids.empty(); }
 };
 
 // Refuses a scope that names an unknown mirror, or parity whose source is out of date and not named too.
@@ -60,6 +74,8 @@ struct ResyncPlan {
   bool is_degraded_fold = false;
   // Each replacement needs a domain that holds no unit of its generation.
   bool requires_unused_domains = false;
+  // Set if the plan only moves intact blobs. With `is_atomic`, the result has all of them or none.
+  std::optional<MoveDestination> destination;
 
   bool empty() const { return copies.empty() && replaced_blob_ids.empty(); }
   bool rewrites_layer(MirrorId mirror_id, const Layer& layer) const;

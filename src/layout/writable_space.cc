@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "layout/pools.h"
+
 namespace ridge {
 
 uint64_t count_placeable_bytes(const BytesByDomain& available_bytes, const FileLayout& layout) {
@@ -31,6 +33,24 @@ uint64_t get_logical_bytes(const FileLayout& layout, uint64_t stored_bytes) {
   const uint64_t stored_chunk_bytes = kChunkSize + get_redundancy_bytes(layout, kChunkSize);
   return stored_bytes / stored_chunk_bytes * kChunkSize +
          stored_bytes % stored_chunk_bytes * kChunkSize / stored_chunk_bytes;
+}
+
+WritableSpace count_writable_space(const BytesByPool& available_bytes, const FileLayout& layout) {
+  const auto get_stored_chunk_bytes = [](const FileLayout& mirrors) {
+    return static_cast<double>(kChunkSize + get_redundancy_bytes(mirrors, kChunkSize));
+  };
+  WritableSpace space{UINT64_MAX};
+  for (const PoolId pool_id : list_synchronized_pools(layout)) {
+    const auto entry = available_bytes.find(pool_id);
+    if (entry == available_bytes.end()) return {};
+    const FileLayout mirrors = select_pool_mirrors(layout, pool_id);
+    const uint64_t placeable_bytes = count_placeable_bytes(entry->second, mirrors);
+    const uint64_t logical_bytes = get_logical_bytes(mirrors, placeable_bytes);
+    if (logical_bytes >= space.logical_bytes) continue;
+    const double pool_share = get_stored_chunk_bytes(mirrors) / get_stored_chunk_bytes(layout);
+    space = {logical_bytes, static_cast<uint64_t>(static_cast<double>(placeable_bytes) / pool_share)};
+  }
+  return space;
 }
 
 }  // namespace ridge

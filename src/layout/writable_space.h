@@ -9,6 +9,7 @@
 namespace ridge {
 
 using BytesByDomain = absl::flat_hash_map<DomainId, uint64_t>;
+using BytesByPool = absl::flat_hash_map<PoolId, BytesByDomain>;
 
 // Returns the bytes of blobs that fit if each chunk is spread over as many domains as `layout` requires.
 uint64_t count_placeable_bytes(const BytesByDomain& available_bytes, const FileLayout& layout);
@@ -17,5 +18,13 @@ uint64_t count_placeable_bytes(const BytesByDomain& available_bytes, uint32_t do
 
 // Returns the size of the large file whose mirrors and parity occupy `stored_bytes`.
 uint64_t get_logical_bytes(const FileLayout& layout, uint64_t stored_bytes);
+
+struct WritableSpace {
+  uint64_t logical_bytes = 0;
+  uint64_t stored_bytes = 0;  // With the mirrors and parity.
+};
+
+// Returns how much of large files with `layout` fits before one of their pools is full.
+WritableSpace count_writable_space(const BytesByPool& available_bytes, const FileLayout& layout);
 
 }  // namespace ridge

@@ -1,6 +1,8 @@
 #include "local/cluster_directory.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <sched.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -11,6 +13,7 @@
 #include "config/cluster_files.h"
 #include "config/settings.h"
 #include "config/small_file.h"
+#include "layout/pools.h"
 #include "local/addresses.h"
 #include "runtime/real/real_runtime.h"
 
@@ -44,11 +47,13 @@ void apply_node_options(const LocalClusterOptions& options, NodeConfig& config) 
   config.files.resync_share_percent =
       options.resync_share_percent.value_or(config.files.resync_share_percent);
   config.node.transport.is_tls_on_loopback_enabled |= options.is_tls_on_loopback_enabled;
+  config.root.placement_group_size = options.placement_group_size.value_or(config.root.placement_group_size);
   if (options.failure_delay)
     config.root.failure_delay = config.root.meta_failure_delay = *options.failure_delay;
 }
 
-Status add_nodes(const std::string& host, size_t meta_count, size_t storage_count, LocalClusterState& state) {
+// Gives addresses to the new metadata nodes, and to the servers that only have a pool.
+Status add_nodes(const std::string& host, size_t meta_count, LocalClusterState& state) {
   std::vector<Address>& meta_addresses = state.config.node.meta_addresses;
   const uint32_t meta_port_count = state.config.format.thread_count;
   const uint32_t storage_port_count = std::min(state.targets_per_server, kMaxStorageThreadCount);
@@ -62,7 +67,7 @@ Status add_nodes(const std::string& host, size_t meta_count, size_t storage_coun
   while (meta_addresses.size() < meta_count) {
     RIDGE_ASSIGN(meta_addresses.emplace_back(), allocator.allocate_ports(meta_port_count));
   }
-  while (state.storage_addresses.size() < storage_count) {
+  while (state.storage_addresses.size() < state.pool_names.size()) {
     RIDGE_ASSIGN(state.storage_addresses.emplace_back(), allocator.allocate_ports(storage_port_count));
   }
   return {};
@@ -74,6 +79,28 @@ Status check_not_fewer(std::string_view option, std::optional<uint32_t> count, s
       ErrorCode::kInvalidArgument,
       "{} {}: the cluster already has {} such nodes and can only grow; omit the option to restart it", option,
       *count, present_count);
+}
+
+std::string get_default_pool_name(const NodeConfig& config) {
+  return config.root.default_pool_name.empty() ? kDefaultPoolName : config.root.default_pool_name;
+}
+
+// Appends the servers that the pools of `options` lack, or those that the cluster lacks of `storage_count`.
+Status add_pool_members(const LocalClusterOptions& options, uint32_t storage_count,
+                        LocalClusterState& state) {
+  std::vector<std::string>& names = state.pool_names;
+  if (options.pools.empty() && names.size() < storage_count)
+    names.resize(storage_count, get_default_pool_name(state.config));
+  for (const LocalPool& pool : options.pools) {
+    if (std::ranges::count(options.pools, pool.name, &LocalPool::name) > 1)
+      return make_error(ErrorCode::kInvalidArgument, "--pool names {} twice", pool.name);
+    const size_t present_count = std::ranges::count(names, pool.name);
+    RIDGE_TRY(check_not_fewer("--pool " + pool.name, pool.server_count, present_count));
+    names.insert(names.end(), pool.server_count - present_count, pool.name);
+  }
+  if (names.size() <= kMaxLocalStorageCount) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the pools have {} servers, and the limit is {}",
+                    names.size(), kMaxLocalStorageCount);
 }
 
 Status check_unchanged(std::string_view option, std::optional<uint32_t> count, uint32_t present_count) {
@@ -123,7 +150,11 @@ Result<LocalClusterState> load_cluster_state(const std::string& directory) {
   reader->read_count("targets_per_server", state.targets_per_server, 1, kMaxLocalTargetsPerServer);
   reader->read_count("domain_count", state.domain_count, 0, kMaxLocalStorageCount);
   reader->read_addresses("storage", state.storage_addresses);
+  std::string pool_list;
+  reader->read_string("pools", pool_list);
   RIDGE_TRY(reader->finish());
+  state.pool_names = absl::StrSplit(pool_list, ',', absl::SkipEmpty());
+  state.pool_names.resize(state.storage_addresses.size(), kDefaultPoolName);
   RIDGE_ASSIGN(state.config, load_node_config(directory + "/" + kNodeConfigName));
   return state;
 }
@@ -132,9 +163,9 @@ Status save_cluster_state(const std::string& directory, const LocalClusterState&
   return replace_private_file(
       get_state_path(directory),
       fmt::format("# Written by 'ridge local up'.\nversion = {}\ntargets_per_server = {}\n"
-                  "domain_count = {}\nstorage = {}\n",
+                  "domain_count = {}\nstorage = {}\npools = \"{}\"\n",
                   kStateVersion, state.targets_per_server, state.domain_count,
-                  quote_addresses(state.storage_addresses)));
+                  quote_addresses(state.storage_addresses), fmt::join(state.pool_names, ",")));
 }
 
 Result<LocalClusterState> create_cluster_directory(const std::string& directory,
@@ -142,8 +173,10 @@ Result<LocalClusterState> create_cluster_directory(const std::string& directory,
   const uint32_t meta_count = options.meta_count.value_or(kDefaultMetaCount);
   LocalClusterState state{.targets_per_server = options.targets_per_server.value_or(1),
                           .domain_count = options.domain_count.value_or(0)};
-  const uint32_t storage_count =
-      options.storage_count.value_or(std::max(kDefaultStorageCount, state.domain_count));
+  if (!options.pools.empty()) state.config.root.default_pool_name = options.pools.front().name;
+  RIDGE_TRY(add_pool_members(
+      options, options.storage_count.value_or(std::max(kDefaultStorageCount, state.domain_count)), state));
+  const auto storage_count = static_cast<uint32_t>(state.pool_names.size());
   if (state.domain_count > storage_count) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--domains {}: each failure domain needs a server, but --storage is {}",
@@ -151,14 +184,16 @@ Result<LocalClusterState> create_cluster_directory(const std::string& directory,
   }
   NodeConfig& config = state.config;
   config.root.failure_delay = config.root.meta_failure_delay = kDefaultFailureDelay;
-  config.format.domain_count = options.domain_count.value_or(storage_count);
+  config.format.domain_count =
+      std::min(options.domain_count.value_or(storage_count),
+               options.pools.empty() ? storage_count : options.pools.front().server_count);
   config.format.thread_count = options.meta_thread_count.value_or(choose_meta_thread_count(meta_count));
   const uint64_t target_count = uint64_t{storage_count} * state.targets_per_server;
   config.target.cache_bytes =
       std::clamp(kTotalCacheBytes / target_count, kMinDefaultTargetCacheBytes, kMaxDefaultTargetCacheBytes);
   config.format.shard_count = options.shard_count.value_or(0);
   apply_node_options(options, config);
-  RIDGE_TRY(add_nodes(choose_loopback_host(), meta_count, storage_count, state));
+  RIDGE_TRY(add_nodes(choose_loopback_host(), meta_count, state));
   config.format.meta_nodes = make_initial_meta_nodes(config.node.meta_addresses);
   RIDGE_TRY(complete_format(config.format));
   for (const LocalNode& node : list_local_nodes(directory, state)) {
@@ -189,10 +224,11 @@ Result<LocalClusterState> update_cluster_directory(const std::string& directory,
 
   apply_node_options(options, config);
   const std::string host = config.node.meta_addresses.front().host;
-  RIDGE_TRY(add_nodes(host, options.meta_count.value_or(0), options.storage_count.value_or(0), state));
+  RIDGE_TRY(add_pool_members(options, options.storage_count.value_or(0), state));
+  RIDGE_TRY(add_nodes(host, options.meta_count.value_or(0), state));
   if (config.node.meta_addresses.size() > meta_count || options.target_capacity_bytes ||
       options.target_cache_bytes || options.failure_delay || options.resync_share_percent ||
-      options.is_tls_on_loopback_enabled) {
+      options.placement_group_size || options.is_tls_on_loopback_enabled) {
     RIDGE_TRY(update_cluster_files(directory, config));
   }
   if (state.storage_addresses.size() > storage_count) RIDGE_TRY(save_cluster_state(directory, state));
@@ -217,6 +253,7 @@ std::vector<LocalNode> list_local_nodes(const std::string& directory, const Loca
     add_node(fmt::format("storage-{}", index), NodeRole::kStorage, state.storage_addresses[index]);
     nodes.back().failure_domain =
         state.domain_count == 0 ? nodes.back().name : fmt::format("rack-{}", index % state.domain_count);
+    nodes.back().pool_name = state.pool_names.at(index);
   }
   return nodes;
 }

@@ -15,7 +15,8 @@ struct LocalClusterState {
   NodeConfig config;
   std::vector<Address> storage_addresses;
   uint32_t targets_per_server = 1;
-  uint32_t domain_count = 0;  // Zero if each server is its own failure domain.
+  uint32_t domain_count = 0;            // Zero if each server is its own failure domain.
+  std::vector<std::string> pool_names;  // Parallel to `storage_addresses`.
 };
 
 // Serializes changes to the cluster's files and processes, until the descriptor is closed.

@@ -211,7 +211,7 @@ Result<DetachedProcess> LocalCluster::spawn_node(const LocalNode& node, bool sho
     arguments.insert(arguments.end(), {"--data", node.data_directory});
     if (should_format) arguments.emplace_back("--format");
   } else {
-    arguments.insert(arguments.end(), {"--failure-domain", node.failure_domain});
+    arguments.insert(arguments.end(), {"--failure-domain", node.failure_domain, "--pool", node.pool_name});
     for (uint32_t index = 0; index < targets_per_server_; ++index) {
       arguments.insert(arguments.end(),
                        {"--target", fmt::format("{}/target-{}", node.data_directory, index)});

@@ -17,6 +17,11 @@ inline constexpr uint32_t kMaxLocalStorageCount = 2000;
 inline constexpr uint32_t kMaxLocalMetaCount = 31;
 inline constexpr uint32_t kMaxLocalTargetsPerServer = 64;
 
+struct LocalPool {
+  std::string name;
+  uint32_t server_count = 0;  // It can only grow.
+};
+
 // A member that is not set keeps the value of an existing cluster, and takes a default in a new one.
 struct LocalClusterOptions {
   std::optional<uint32_t> storage_count;          // 12. It can only grow.
@@ -31,6 +36,9 @@ struct LocalClusterOptions {
   std::optional<uint32_t> resync_share_percent;   // As in FileOptions. Applies to nodes as they start.
   bool is_tls_on_loopback_enabled = false;        // It stays on. Applies to nodes as they start.
   Duration ready_timeout = 120s;
+  // Instead of `storage_count`. The first one of a new cluster is its default pool.
+  std::vector<LocalPool> pools;
+  std::optional<uint32_t> placement_group_size;  // As in RootOptions. Applies to nodes as they start.
 };
 
 enum class NodeRole : uint8_t { kMeta, kStorage };
@@ -43,6 +51,7 @@ struct LocalNode {
   std::string log_path;
   Address http_address;
   std::string failure_domain;  // Empty for a metadata node.
+  std::string pool_name;       // The same.
 };
 
 // A cluster of detached processes on this machine, with all of its state in one directory. The processes run

@@ -54,6 +54,7 @@ std::optional<AuditedOperation> describe_request(const ChangeMirrorsRequest& req
   if (request.change.is_dry_run) return std::nullopt;
   AuditedOperation operation = describe_change(request.change);
   operation.inode_id = request.inode_id;
+  if (request.change.pool_id) operation.pool_ids = {*request.change.pool_id};
   return operation;
 }
 
@@ -69,14 +70,17 @@ std::optional<AuditedOperation> describe_request(const DismissFailedSaveRequest&
 
 std::optional<AuditedOperation> describe_request(const SetAttributesRequest& request) {
   if (!request.change.policy) return std::nullopt;
-  return AuditedOperation{"policy set", format_policy_change(request.change), request.inode_id};
+  AuditedOperation operation{"policy set", format_policy_change(request.change), request.inode_id};
+  if (!request.change.should_keep_pools) operation.pool_ids = request.change.policy->pool_ids;
+  return operation;
 }
 
 std::optional<AuditedOperation> describe_request(const CreateRequest& request) {
   if (!request.policy) return std::nullopt;
   return AuditedOperation{.action = request.type == FileType::kDirectory ? "policy set" : "mirror create",
                           .arguments = format_policy(*request.policy),
-                          .link = Link{request.directory_id, request.name}};
+                          .link = Link{request.directory_id, request.name},
+                          .pool_ids = request.policy->pool_ids};
 }
 
 std::optional<AuditedOperation> describe_request(const SetQuotaRequest& request) {
@@ -94,6 +98,11 @@ std::optional<AuditedOperation> describe_request(const SetQuotaRequest& request)
 void AuditScope::append_record(Transaction& transaction, const Result<std::string>& result) const {
   AuditRecord record =
       make_audit_record(identity_, header_.credentials.user_id, operation_->action, operation_->arguments);
+  // A refused request may name any number of pools.
+  const std::span pool_ids(operation_->pool_ids.data(),
+                           std::min<size_t>(operation_->pool_ids.size(), kMaxDataMirrorCount));
+  record.arguments += format_pool_option(pool_ids, shard_.get_map());
+  if (record.arguments.starts_with(' ')) record.arguments.erase(0, 1);
   record.inode_id = operation_->inode_id;
   record.link = operation_->link;
   if (!record.link && get_shard_id(record.inode_id) == shard_.get_id()) {

@@ -13,7 +13,8 @@ struct AuditedOperation {
   std::string action;
   std::string arguments;
   InodeId inode_id{};
-  std::optional<Link> link;  // The default is the inode's first name.
+  std::optional<Link> link;      // The default is the inode's first name.
+  std::vector<PoolId> pool_ids;  // Their names follow `arguments`.
 };
 
 // These return nullopt for a request that changes no layout, policy or quota.

@@ -35,6 +35,7 @@ enum class KeyPrefix : uint8_t {
 };
 
 enum class ExtendedKey : uint8_t {
+  kDisplacedChunk = 'g',
   kTreeJob = 'j',
   kLockHolder = 'l',
   kDirectoryWatchers = 'w',

@@ -40,6 +40,10 @@ constexpr ClusterMetric kClusterMetrics[] = {
     {"available_bytes", "ridge_cluster_available_bytes", "Disk space that the root's policy can use."},
     {"writable_bytes", "ridge_cluster_writable_bytes", "Logical bytes that fit with the root's policy."},
     {"capacity_bytes", "ridge_cluster_capacity_bytes", "Capacity of the targets that are not failed."},
+    {"displaced_chunk_count", "ridge_cluster_displaced_chunks",
+     "Chunks with a blob outside of its pool or placement group."},
+    {"six_server_loss_probability", "ridge_cluster_six_server_loss_probability",
+     "Chance that the loss of 6 servers at once loses a file with the root's policy."},
     {"server_count", "ridge_cluster_servers", "Storage servers."},
     {"down_servers", "ridge_cluster_down_servers", "Storage servers with a target that is down."},
     {"failed_servers", "ridge_cluster_failed_servers", "Storage servers whose targets have all failed."},
@@ -169,6 +173,15 @@ void add_cluster_metrics(MetricSet& metrics, const Json& status) {
         (field.ends_with("_file_count") || field == "unprotected_bytes"))
       continue;
     metrics.add_sample(metric.name, metric.help, number);
+  }
+  for (const Json& pool : status.at("pools")) {
+    const auto add_sample = [&](const char* field, std::string_view name, std::string_view help) {
+      metrics.add_sample(name, help, pool.at(field).get<uint64_t>(), {{"pool", pool.at("name")}});
+    };
+    add_sample("target_count", "ridge_pool_targets", "Targets that are not failed.");
+    add_sample("capacity_bytes", "ridge_pool_capacity_bytes", "Capacity of those targets.");
+    add_sample("stored_bytes", "ridge_pool_stored_bytes", "Disk space in use.");
+    add_sample("available_bytes", "ridge_pool_available_bytes", "Disk space for new writes.");
   }
   for (const Json& disk : status.at("failed_disks")) {
     metrics.add_sample("ridge_cluster_disk_failed",

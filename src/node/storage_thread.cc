@@ -4,6 +4,7 @@
 #include <limits>
 #include <ranges>
 
+#include "layout/pools.h"
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
 #include "node/target_revocations.h"
@@ -40,7 +41,9 @@ class StorageThread {
         registration_{.server_name = options.node.name,
                       .domain_name = get_domain_name(options),
                       .address = {options.node.address.host, server_.get_local_address().port},
-                      .max_format_version = options.node.transport.max_format_version} {}
+                      .max_format_version = options.node.transport.max_format_version,
+                      .pool_name = options.pool_name,
+                      .is_rotational = options.is_rotational} {}
 
   Task<Status> run(uint32_t thread_index, uint32_t thread_count) {
     for (size_t index = thread_index; index < options_.targets.size(); index += thread_count) {
@@ -260,6 +263,7 @@ class StorageThread {
 Result<uint32_t> get_storage_thread_count(const StorageServerOptions& options) {
   RIDGE_TRY(validate_node_name(options.node.name));
   RIDGE_TRY(validate_node_name(get_domain_name(options)));
+  if (!options.pool_name.empty()) RIDGE_TRY(validate_pool_name(options.pool_name));
   if (options.targets.empty())
     return make_error(ErrorCode::kInvalidArgument, "a storage server needs at least one target directory");
   const auto thread_count =

@@ -63,6 +63,7 @@ struct MirrorChange {
   // kDelete only, for a mirror that a failed conversion added. If it has blobs, all remaining mirrors must be
   // readable. Otherwise none has to be.
   bool is_rollback = false;
+  std::optional<PoolId> pool_id;  // Of added data mirrors. The default is that of the file's first mirror.
 };
 
 struct ChangeMirrorsReply {

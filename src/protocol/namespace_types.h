@@ -89,9 +89,10 @@ struct AttributeChange {
   bool is_extension_only = false;    // fallocate(2): `size` is ignored unless it is above the present size.
   // As a write does. Ignored unless the caller owns the file or `is_open_for_writing` is set.
   bool should_clear_set_id_bits = false;
-  // With `policy`: the directory keeps its mirror count and parity, or its sync mode.
+  // With `policy`: the directory keeps its mirror count and parity, its sync mode, or its pools.
   bool should_keep_mirrors = false;
   bool should_keep_sync_mode = false;
+  bool should_keep_pools = false;
   // Values of the extended attributes. An empty one removes the ACL. The access ACL overrides the low 9 bits
   // of `mode`.
   std::optional<std::string> access_acl;

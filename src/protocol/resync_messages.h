@@ -2,6 +2,7 @@
 
 // Requests from a shard leader to the resync worker of a storage server, at kNodeRoute.
 
+#include "layout/pools.h"
 #include "layout/resync_plan.h"
 #include "rpc/message.h"
 
@@ -17,7 +18,8 @@ struct ResyncChunkReply {
   ErrorCode failure_code = ErrorCode::kInternal;
   // The time since a client of any shard last stored a blob on a target of the worker's thread.
   Duration writer_idle_time = Duration::max();
-  // The blobs of a failed merge, which the shard deletes at once. A retry may need their space.
+  // The blobs of a failed merge or atomic move, which the shard deletes at once. A retry may need their
+  // space.
   std::vector<BlobRef> abandoned_blobs;
 };
 
@@ -35,6 +37,7 @@ struct ResyncChunkRequest {
   uint32_t blob_id_count = 0;
   std::vector<TargetId> excluded_target_ids;  // They take none of the new blobs.
   std::vector<TargetId> suspect_target_ids;   // They did not answer the shard, so they are the last choice.
+  MirrorPools mirror_pools;
 };
 
 }  // namespace ridge

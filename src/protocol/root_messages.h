@@ -19,8 +19,7 @@ struct ClusterSettings {
   Policy default_policy;  // Of the root directory, fixed at format time.
   bool is_resync_paused = false;
   uint64_t scrub_sequence = 0;  // Rises with each StartScrubRequest.
-  uint64_t reserved_bytes =
-      0;  // What each target keeps free for the copies and parity that files still lack.
+  uint64_t reserved_bytes = 0;  // Only up to format version 4. It is read as that of kDefaultPool.
 };
 
 // The reply to a change: a map epoch that includes it.
@@ -63,8 +62,8 @@ struct RegisterTargetsReply {
 // Registers the targets of one thread of a storage server, and makes the root group probe it at once. A
 // target is kUp only after a probe. Once each directory of the server holds an open disk, the server's other
 // targets become kFailed. A retry returns the same ids. Errors: kAlreadyExists if a running process has the
-// name or a disk; kRefused if a disk is unknown or is from another failure domain; kNotFound for a new disk
-// that may be the bare mount point of a known one.
+// name or a disk; kRefused if a disk is unknown or is from another failure domain or pool; kNotFound for a
+// new disk that may be the bare mount point of a known one.
 struct RegisterTargetsRequest {
   static constexpr MethodId kMethod = 201;
   static constexpr Role kMinimumRole = Role::kServer;
@@ -77,6 +76,8 @@ struct RegisterTargetsRequest {
   std::vector<TargetRegistration> server_disks;
   std::vector<TargetRegistration> targets;
   uint32_t max_format_version = kMaxFormatVersion;  // kProtocol if the cluster's version is higher.
+  std::string pool_name;                            // Empty for kDefaultPool.
+  bool is_rotational = false;
 };
 
 struct RecordDamageReply {

@@ -40,6 +40,7 @@ struct FileCounts {
   uint64_t pending_deletion_count = 0;
   uint64_t deferred_bytes = 0;  // The sum of ChunkFlags::deferred_bytes.
   uint64_t failed_save_file_count = 0;
+  uint64_t displaced_chunk_count = 0;
 
   bool operator==(const FileCounts&) const = default;
 };

@@ -4,15 +4,16 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "layout/chunk.h"
 #include "rpc/message.h"
 
 namespace ridge {
 
 struct ShardSpace {
-  uint64_t deferred_bytes = 0;  // The size of the copies and parity that the shard's chunks lack.
-  uint32_t domain_count = 0;    // At least the failure domains that any of those chunks needs.
-  bool is_deleting = false;     // Blobs are about to be deleted.
-  bool is_resyncing = false;    // Resync has work. It ends reservations, and releases overwritten contents.
+  // The copies and parity that the shard's chunks lack. Each domain count is at least that of any of them.
+  std::vector<PoolDemand> demands;
+  bool is_deleting = false;   // Blobs are about to be deleted.
+  bool is_resyncing = false;  // Resync has work. It ends reservations, and releases overwritten contents.
 
   bool operator==(const ShardSpace&) const = default;
 };
@@ -30,7 +31,7 @@ struct ReportSpaceRequest {
 };
 
 struct ReserveSpaceReply {
-  uint64_t map_epoch = 0;  // Of a map whose ClusterSettings::reserved_bytes covers the report.
+  uint64_t map_epoch = 0;  // Of a map whose PoolInfo::reserved_bytes covers the report.
 };
 
 // A report that the root group applies before it replies.

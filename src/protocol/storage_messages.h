@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "layout/blob_receipt.h"
+#include "layout/pool_id.h"
 #include "rpc/message.h"
 
 namespace ridge {
@@ -49,6 +50,8 @@ struct PutBlobRequest {
   // The receipt must have a fingerprint, because the write may have parity or copies that are cut
   // differently.
   bool needs_fingerprint = false;
+  std::vector<PoolId>
+      redundancy_pool_ids;  // Where `redundancy_bytes` will be stored. Empty means kDefaultPool.
 };
 
 struct ReadBlobReply {
@@ -169,7 +172,7 @@ struct TargetStatus {
   uint64_t stored_bytes = 0;     // The size of the segment files, with overhead and deleted blobs.
   uint64_t live_bytes = 0;       // The sum of the sizes of the blobs.
   uint64_t blob_count = 0;
-  uint64_t backlog_bytes = 0;  // The free space that it keeps for ClusterSettings::reserved_bytes.
+  uint64_t backlog_bytes = 0;  // The free space that it keeps for PoolInfo::reserved_bytes.
   // Rises when a blob is found to be damaged or intact again, and when the server opens the target again.
   // Each change, and each restart, must raise TargetInfo::reconcile_sequence.
   uint64_t damage_sequence = 0;

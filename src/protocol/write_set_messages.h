@@ -2,6 +2,7 @@
 
 // A write set is the few targets on which one writer stores its new blobs. See docs/scaling.md.
 
+#include <optional>
 #include <vector>
 
 #include "layout/cluster_map.h"
@@ -32,6 +33,11 @@ struct AssignWriteSetRequest {
   std::vector<TargetId> avoided_target_ids;
   // The writer has been idle. Its members count as new ones, and those with too many writers are replaced.
   bool is_resuming = false;
+  PoolId pool_id{};
+  // The set lies in one placement group. Without this, the root group chooses one, if possible with
+  // `domain_count` failure domains. It keeps no member of another.
+  std::optional<PlacementGroupId> group_id;
+  uint32_t domain_count = 0;
 };
 
 }  // namespace ridge

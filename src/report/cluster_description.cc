@@ -4,9 +4,11 @@
 
 #include <nlohmann/json.hpp>
 
+#include "layout/pools.h"
 #include "layout/writable_space.h"
 #include "protocol/maintenance_messages.h"
 #include "protocol/namespace_messages.h"
+#include "report/pool_description.h"
 #include "report/server_summary.h"
 
 namespace ridge {
@@ -147,27 +149,26 @@ Task<Status> describe_resync(ClusterConnection& connection, const PartialFileSta
   co_return {};
 }
 
-Task<Json> describe_space(ClusterConnection& connection, const GetClusterStatusReply& cluster,
-                          const FileCounts& counts) {
+Task<Policy> fetch_root_policy(ClusterConnection& connection) {
   const auto root = co_await with_timeout(
       kRootPolicyTimeout,
       connection.call_shard(get_shard_id(kRootInode), GetInodeRequest{.inode_id = kRootInode}));
   const std::optional<Policy> policy = root && *root ? (*root)->attributes.policy : std::nullopt;
-  const FileLayout layout = make_file_layout(policy.value_or(cluster.settings.default_policy));
-  BytesByDomain available_bytes;
+  co_return policy.value_or(connection.get_settings().default_policy);
+}
+
+Json describe_space(const GetClusterStatusReply& cluster, const Policy& policy, const FileCounts& counts) {
+  BytesByPool available_bytes;
   for (const TargetInfo& target : cluster.map.targets) {
     if (is_target_writable(target))
-      available_bytes[target.domain_id] +=
+      available_bytes[target.pool_id][target.domain_id] +=
           cluster.targets.at(to_integer(target.id) - 1).status.available_bytes;
   }
-  const uint64_t placeable_bytes = count_placeable_bytes(available_bytes, layout);
+  const WritableSpace space = count_writable_space(available_bytes, make_file_layout(policy));
   const StorageSummary total = summarize_cluster(cluster);
-  co_return {{"logical_bytes", counts.logical_bytes},
-             {"stored_bytes", total.stored_bytes},
-             {"referenced_bytes", counts.stored_bytes},
-             {"available_bytes", placeable_bytes},
-             {"writable_bytes", get_logical_bytes(layout, placeable_bytes)},
-             {"capacity_bytes", total.capacity_bytes}};
+  return {{"logical_bytes", counts.logical_bytes},   {"stored_bytes", total.stored_bytes},
+          {"referenced_bytes", counts.stored_bytes}, {"available_bytes", space.stored_bytes},
+          {"writable_bytes", space.logical_bytes},   {"capacity_bytes", total.capacity_bytes}};
 }
 
 Task<Status> describe_cluster(ClusterConnection& connection, const ClusterView& cluster, Json& object) {
@@ -187,7 +188,11 @@ Task<Status> describe_cluster(ClusterConnection& connection, const ClusterView& 
             {"unavailable_shards", files.unavailable_shard_ids},
             {"resync_paused", cluster.settings.is_resync_paused}};
   RIDGE_CO_TRY(co_await describe_resync(connection, files, object));
-  object.update(co_await describe_space(connection, cluster, counts));
+  const Policy policy = co_await fetch_root_policy(connection);
+  object.update(describe_space(cluster, policy, counts));
+  object["pools"] = list_pool_rows(cluster);
+  object["six_server_loss_probability"] = compute_loss_probability(cluster.map, policy, 6);
+  object["displaced_chunk_count"] = counts.displaced_chunk_count;
   object["pending_deletion_count"] = counts.pending_deletion_count;
   object.update(describe_nodes(cluster));
   RIDGE_CO_ASSIGN(const ListMaintenanceReply maintenance,
@@ -208,7 +213,9 @@ std::vector<Json> list_target_rows(const GetClusterStatusReply& status) {
     summary.add_target(target, report);
     Json row = describe_storage({{"name", get_server_name(status.map, target.id)}, {"target_id", target.id}},
                                 summary);
-    row.update({{"address", format_address(target.address)},
+    row.update({{"pool", get_pool_name(status.map, target.pool_id)},
+                {"placement_group", target.group_id},
+                {"address", format_address(target.address)},
                 {"directory", report.directory},
                 {"health_reason", report.health_reason.empty() ? Json() : Json(report.health_reason)},
                 {"write_failure",
@@ -229,7 +236,12 @@ std::vector<Json> list_server_rows(const GetClusterStatusReply& status) {
                                      {"failure_domain", server.domain_name},
                                      {"target_count", summary.up_target_count + summary.down_target_count}},
                                     summary));
-    rows.back()["failed_disks"] = Json::array();
+    rows.back().update({{"failed_disks", Json::array()}, {"pool", nullptr}, {"placement_group", nullptr}});
+  }
+  for (const TargetInfo& target : status.map.targets) {
+    Json& row = rows[to_integer(target.server_id) - 1];
+    if (target.is_declared_lost && !row["pool"].is_null()) continue;
+    row.update({{"pool", get_pool_name(status.map, target.pool_id)}, {"placement_group", target.group_id}});
   }
   for (const FailedDisk& disk : list_failed_disks(status)) {
     Json& row = rows[to_integer(status.map.find_target(disk.target_id)->server_id) - 1];

@@ -13,9 +13,10 @@ namespace ridge {
 Task<Status> describe_cluster(ClusterConnection& connection, const ClusterView& cluster, Json& object);
 // Adds the backlog and the rate to `object`.
 Task<Status> describe_resync(ClusterConnection& connection, const PartialFileStatus& files, Json& object);
-// The available and writable bytes are those for the policy of the root directory.
-Task<Json> describe_space(ClusterConnection& connection, const GetClusterStatusReply& cluster,
-                          const FileCounts& counts);
+// Returns the default policy if the root directory's shard does not answer.
+Task<Policy> fetch_root_policy(ClusterConnection& connection);
+// The available and writable bytes are those for `policy`.
+Json describe_space(const GetClusterStatusReply& cluster, const Policy& policy, const FileCounts& counts);
 
 std::vector<Json> list_server_rows(const GetClusterStatusReply& status);
 std::vector<Json> list_target_rows(const GetClusterStatusReply& status);

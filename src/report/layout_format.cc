@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "layout/policy_format.h"
+#include "layout/pools.h"
 
 namespace ridge {
 namespace {
@@ -23,7 +24,7 @@ std::string_view format_failed_save(FailedSave failed_save) {
 // `report` may be null.
 Json convert_mirror_to_json(const FileLayout& layout, const Mirror& mirror, const MirrorReport* report) {
   const bool is_parity = mirror.kind == MirrorKind::kParity;
-  constexpr size_t kMaxMemberCount = 11;
+  constexpr size_t kMaxMemberCount = 12;
   Json object = make_json_object(kMaxMemberCount);
   object["id"] = to_integer(mirror.id);
   object["kind"] = is_parity ? "parity" : "data";
@@ -32,6 +33,7 @@ Json convert_mirror_to_json(const FileLayout& layout, const Mirror& mirror, cons
   if (report != nullptr) object["degraded"] = report->is_degraded;
   object["generation"] = mirror.generation;
   object["flags"] = list_flags(mirror);
+  if (report != nullptr) object["pool"] = report->pool_name;
   if (report != nullptr) object["servers"] = report->server_names;
   if (is_parity) {
     object["source_mirror_id"] = to_integer(mirror.source_mirror_id);
@@ -49,6 +51,7 @@ std::string format_mirror(const MirrorReport& report) {
           : fmt::format("parity {} of {}", format_geometry(mirror.geometry), mirror.source_mirror_id);
   std::vector<std::string> notes = list_flags(mirror);
   if (report.state == MirrorState::kNoSync) notes.emplace_back(report.is_current ? "current" : "out of date");
+  if (report.pool_name != kDefaultPoolName) notes.push_back("pool " + report.pool_name);
   if (report.is_degraded) notes.emplace_back("degraded");
   return fmt::format("  mirror {}  {:16} {:8} generation {}{}  {}\n", mirror.id, kind,
                      format_mirror_state(report.state), mirror.generation,

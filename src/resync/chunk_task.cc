@@ -23,11 +23,36 @@ ChunkTask::ChunkTask(ClusterConnection& connection, TargetMonitor& monitor, Blob
                         .patch = request.plan.patch}} {}
 
 Task<ResyncChunkReply> ChunkTask::run() {
-  // One at a time, because each may read a whole stripe.
-  for (const BlobId blob_id : request_.plan.replaced_blob_ids) record_failure(co_await replace_blob(blob_id));
+  co_await replace_blobs();
   co_await write_copies();
   reply_.result.missing_blob_ids = reader_.get_missing_blob_ids();
   co_return std::move(reply_);
+}
+
+// One at a time, because each may read a whole stripe.
+Task<> ChunkTask::replace_blobs() {
+  const ResyncPlan& plan = request_.plan;
+  for (const BlobId blob_id : plan.replaced_blob_ids) {
+    const Status status = co_await replace_blob(blob_id);
+    record_failure(status);
+    if (status || !plan.destination || !plan.is_atomic) continue;
+    for (const BlobReplacement& replacement : std::exchange(reply_.result.replacements, {}))
+      reply_.abandoned_blobs.push_back(replacement.new_blob);
+    break;
+  }
+}
+
+StoreOptions ChunkTask::make_store_options() const {
+  const ResyncPlan& plan = request_.plan;
+  // A rewritten copy can be a repair too. A separation is optional.
+  const PoolFallback fallback = plan.requires_unused_domains ? PoolFallback::kNever
+                                : chunk_.flags.needs_repair  ? PoolFallback::kAlways
+                                                             : PoolFallback::kUnlessFull;
+  return {.io_class = IoClass::kResync,
+          .excluded_target_ids = request_.excluded_target_ids,
+          .mirror_pools = request_.mirror_pools,
+          .pool_fallback = fallback,
+          .destination = plan.destination};
 }
 
 Task<Result<BlobId>> ChunkTask::allocate_blob_id() {
@@ -70,7 +95,7 @@ Status ChunkTask::check_placement(const CopyResult& result) {
   for (size_t index = get_first_new_unit(result); index < get_stripe_width(*result.layer); ++index) {
     slots.push_back(make_unit_slot(result.mirror_id, *result.layer, index));
   }
-  return blob_writer_.check_placement(slots, get_placement(result.layer->generation));
+  return blob_writer_.check_placement(slots, get_placement(result.layer->generation), make_store_options());
 }
 
 std::optional<ChunkTask::CopyJob> ChunkTask::prepare_copy(CopyResult planned_copy) {
@@ -149,7 +174,7 @@ bool ChunkTask::is_colocated_with_unmerged_copy(const CopyResult& result) const 
         if (!is_blob_available(layer.units[index], *map_)) continue;
         UnitSlot slot = make_unit_slot(copy.mirror_id, layer, index);
         slot.generation = result.layer->generation;
-        placement.add_unit(slot, map_->find_target(layer.units[index].target_id)->domain_id);
+        placement.add_unit(slot, *map_->find_target(layer.units[index].target_id));
       }
     }
   }
@@ -229,11 +254,10 @@ Task<> ChunkTask::write_copy(CopyJob job, ByteChain contents) {
         ErrorCode::kCorrupt, "the contents do not match the unit checksums of mirror {}", result.mirror_id));
   }
   units.erase(units.begin(), units.begin() + static_cast<ptrdiff_t>(get_first_new_unit(result)));
-  const Status status =
-      co_await blob_writer_.store_units(std::move(units), get_placement(result.layer->generation), *this,
-                                        {.io_class = IoClass::kResync,
-                                         .allows_weak_placement = job.allows_weak_placement,
-                                         .excluded_target_ids = request_.excluded_target_ids});
+  StoreOptions options = make_store_options();
+  options.allows_weak_placement = job.allows_weak_placement;
+  const Status status = co_await blob_writer_.store_units(
+      std::move(units), get_placement(result.layer->generation), *this, options);
   record_failure(status);
   if (!status) co_return abandon_copy(result);
   reply_.result.copies.push_back(std::move(result));
@@ -268,15 +292,15 @@ Task<Status> ChunkTask::replace_blob(BlobId blob_id) {
   PendingUnit unit{.slot = make_unit_slot(mirror_id, *layer, unit_index),
                    .unit_set_id = unit_index < layer->units.size() ? 0 : get_unit_set_id(*layer),
                    .blob = &new_blob};
-  RIDGE_CO_TRY(blob_writer_.check_placement({&unit.slot, 1}, get_placement(layer->generation)));
+  RIDGE_CO_TRY(
+      blob_writer_.check_placement({&unit.slot, 1}, get_placement(layer->generation), make_store_options()));
   Result<ByteChain> data = Error{};
   for (const UnitLocation& location : locations) {
     if (!data) data = co_await rebuild_unit(*location.layer, location.unit_index);
   }
   RIDGE_CO_ASSIGN(unit.data, std::move(data));
-  RIDGE_CO_TRY(co_await blob_writer_.store_units(
-      {std::move(unit)}, get_placement(layer->generation), *this,
-      {.io_class = IoClass::kResync, .excluded_target_ids = request_.excluded_target_ids}));
+  RIDGE_CO_TRY(co_await blob_writer_.store_units({std::move(unit)}, get_placement(layer->generation), *this,
+                                                 make_store_options()));
   reply_.result.replacements.push_back({blob_id, new_blob});
   co_return {};
 }

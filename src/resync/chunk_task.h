@@ -27,6 +27,7 @@ class ChunkTask : private BlobIdSource {
 
   std::optional<CopyJob> prepare_copy(CopyResult planned_copy);
   ChunkPlacement& get_placement(Generation generation);
+  StoreOptions make_store_options() const;
   Status check_placement(const CopyResult& result);
   bool must_discard_copies(size_t copy_count) const;
   bool is_optional_fold(const CopyResult& result) const;
@@ -35,6 +36,7 @@ class ChunkTask : private BlobIdSource {
   Task<> write_new_layers(std::vector<CopyJob> jobs);
   Task<> write_parity(CopyJob job);
   Task<> write_copy(CopyJob job, ByteChain contents);
+  Task<> replace_blobs();
   Task<Status> replace_blob(BlobId blob_id);
   Task<Result<ByteChain>> rebuild_unit(const Layer& layer, size_t unit_index);
   void abandon_copy(const CopyResult& result);

@@ -31,13 +31,15 @@ HealthVerdict make_slow_verdict(std::string_view subject, Duration peer_latency)
 
 }  // namespace
 
-void HealthDetector::add_sample(TargetId id, TargetHealth health, const HealthSample& sample) {
+void HealthDetector::add_sample(TargetId id, TargetHealth health, const HealthSample& sample,
+                                PoolId pool_id) {
   const auto [entry, is_new] = targets_.try_emplace(id);
   History& history = entry->second;
   if (is_new) {
     history.samples.set_capacity(kSampleCount);
     update_verdict(history, {health, "found by an earlier leader of the root group"});
   }
+  history.pool_id = pool_id;
   history.samples.push_back(sample);
 }
 
@@ -53,10 +55,11 @@ bool HealthDetector::is_reported(const History& history) const {
   return round_ < history.reports.back().expiry_round;
 }
 
-std::optional<Duration> HealthDetector::get_peer_latency(Duration HealthSample::* latency,
+std::optional<Duration> HealthDetector::get_peer_latency(PoolId pool_id, Duration HealthSample::* latency,
                                                          bool requires_activity) const {
   std::vector<Duration> means;
   for (const auto& [id, history] : targets_) {
+    if (history.pool_id != pool_id) continue;
     Duration sum{};
     int sample_count = 0;
     for (const HealthSample& sample : history.samples) {
@@ -72,19 +75,25 @@ std::optional<Duration> HealthDetector::get_peer_latency(Duration HealthSample::
   return *quartile;
 }
 
+HealthDetector::PeerLatencies HealthDetector::get_peer_latencies(PoolId pool_id) const {
+  // A busy server answers later than an idle one.
+  return {get_peer_latency(pool_id, &HealthSample::disk_latency, true),
+          std::max(get_peer_latency(pool_id, &HealthSample::probe_latency, true),
+                   get_peer_latency(pool_id, &HealthSample::probe_latency, false))};
+}
+
 void HealthDetector::finish_round() {
   ++round_;
-  const std::optional<Duration> disk_latency = get_peer_latency(&HealthSample::disk_latency, true);
-  // A busy server answers later than an idle one.
-  const std::optional<Duration> probe_latency =
-      std::max(get_peer_latency(&HealthSample::probe_latency, true),
-               get_peer_latency(&HealthSample::probe_latency, false));
+  std::map<PoolId, PeerLatencies> latencies;
   // If many targets are reported, the fault is with the reporters.
   const bool are_reports_credible = std::ranges::count_if(targets_, [this](const auto& entry) {
                                       return is_reported(entry.second);
                                     }) <= std::max<int64_t>(1, std::ssize(targets_) / 3);
   for (auto& entry : targets_) {
     History& history = entry.second;
+    if (!latencies.contains(history.pool_id))
+      latencies[history.pool_id] = get_peer_latencies(history.pool_id);
+    const auto& [disk_latency, probe_latency] = latencies[history.pool_id];
     const auto is_slow = [&](Duration HealthSample::* latency, std::optional<Duration> peer_latency) {
       return peer_latency && holds_in_most_samples(history.samples, [&](const HealthSample& sample) {
                return sample.*latency > get_slow_threshold(*peer_latency);

@@ -28,7 +28,8 @@ struct HealthVerdict {
 class HealthDetector {
  public:
   // Call it once in each round. `health` is the target's state in the map, which a new leader starts from.
-  void add_sample(TargetId id, TargetHealth health, const HealthSample& sample);
+  void add_sample(TargetId id, TargetHealth health, const HealthSample& sample,
+                  PoolId pool_id = kDefaultPool);
   void remove_target(TargetId id) { targets_.erase(id); }
   // Records that the process `reporter_id` cannot reach the target.
   void add_report(TargetId id, uint64_t reporter_id);
@@ -47,10 +48,18 @@ class HealthDetector {
     HealthVerdict verdict;
     uint64_t verdict_expiry_round = 0;
     uint64_t hold_round_count = 0;
+    PoolId pool_id{};
   };
 
-  // Returns the upper quartile of the targets' mean latencies, or nullopt if fewer than two have samples.
-  std::optional<Duration> get_peer_latency(Duration HealthSample::* latency, bool requires_activity) const;
+  struct PeerLatencies {
+    std::optional<Duration> disk;
+    std::optional<Duration> probe;
+  };
+
+  PeerLatencies get_peer_latencies(PoolId pool_id) const;
+  // Returns the upper quartile of the pool's mean latencies, or nullopt if fewer than two have samples.
+  std::optional<Duration> get_peer_latency(PoolId pool_id, Duration HealthSample::* latency,
+                                           bool requires_activity) const;
   bool is_reported(const History& history) const;
   void update_verdict(History& history, HealthVerdict verdict) const;
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include "base/units.h"
 
 namespace ridge {
@@ -12,6 +14,10 @@ struct RootOptions {
   Duration meta_failure_delay = 10min;
   // A target with a disk operation that is older than this is kDown.
   Duration disk_timeout = 60s;
+  // The servers in a placement group. Zero follows the parity of the default policy.
+  uint32_t placement_group_size = 0;
+  // The name of kDefaultPool, if the cluster has no target yet. Empty means the pool of the first server.
+  std::string default_pool_name;
 };
 
 }  // namespace ridge

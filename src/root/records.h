@@ -20,6 +20,7 @@ struct RootHeader {
   bool is_restored = false;                  // From a backup, so disks may have ids that the map lacks.
   std::vector<ShardId> replaying_shard_ids;  // They have not sent their last ReportRestoredTargetsRequest.
   bool is_overridden = false;  // Since the last restore, so metadata nodes may have ids that the map lacks.
+  std::vector<PoolInfo> pools;
 };
 
 struct MetaNodeRecord {

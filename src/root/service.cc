@@ -79,7 +79,7 @@ class RootService final : public LeaderService {
               const std::optional<ClusterFormat>& format, uint64_t cluster_id, const RootOptions& options)
       : state_(leadership, format, cluster_id),
         monitor_(state_, client, options),
-        registry_(state_, monitor_),
+        registry_(state_, monitor_, options),
         space_reserver_(state_, monitor_),
         membership_(state_, client, options),
         audit_log_(leadership),
@@ -220,13 +220,21 @@ class RootService final : public LeaderService {
   Task<Result<AssignWriteSetReply>> assign_write_set(const Identity& /*caller*/,
                                                      AssignWriteSetRequest request) {
     std::vector<const TargetInfo*> targets;
-    uint64_t live_bytes = 0;
     for (const TargetRecord& target : state_.get_records<TargetRecord>()) {
       targets.push_back(&target.info);
-      live_bytes += monitor_.get_live_bytes(target.info.id);
     }
     RIDGE_CO_ASSIGN(std::vector<TargetId> target_ids, write_sets_.assign_targets(request, targets));
-    co_return AssignWriteSetReply{std::move(target_ids), get_member_quota_bytes(live_bytes, targets.size())};
+    // The repair of a target reads only from its placement group.
+    uint64_t live_bytes = 0;
+    uint64_t target_count = 0;
+    for (const TargetInfo* target : targets) {
+      if (target_ids.empty() || target->pool_id != request.pool_id ||
+          target->group_id != state_.get_target(target_ids.front()).info.group_id)
+        continue;
+      live_bytes += monitor_.get_live_bytes(target->id);
+      ++target_count;
+    }
+    co_return AssignWriteSetReply{std::move(target_ids), get_member_quota_bytes(live_bytes, target_count)};
   }
 
   Task<Result<MapEpochReply>> set_resync_paused(const Identity& /*caller*/, SetResyncPausedRequest request) {

@@ -105,22 +105,29 @@ Task<> SpaceReserver::run_updates() {
 }
 
 void SpaceReserver::update_reserved_bytes() {
-  ClusterSettings settings = state_.get_header().settings;
-  ShardSpace total;
+  for (const PoolInfo& pool : state_.get_header().pools) update_pool(pool);
+  state_.commit_without_waiting();
+}
+
+void SpaceReserver::update_pool(PoolInfo pool) {
+  PoolDemand total;
   bool is_complete = true;
   for (const Report& report : reports_) {
     is_complete &= report.space.has_value();
     if (!report.space || RIDGE_IS_BUG_PLANTED("unreserved-redundancy")) continue;
-    total.deferred_bytes += report.space->deferred_bytes;
-    total.domain_count = std::max(total.domain_count, report.space->domain_count);
+    for (const PoolDemand& demand : report.space->demands) {
+      if (demand.pool_id != pool.id) continue;
+      total.byte_count += demand.byte_count;
+      total.domain_count = std::max(total.domain_count, demand.domain_count);
+    }
   }
-  if (total.deferred_bytes == 0 && settings.reserved_bytes == 0) return;
+  if (total.byte_count == 0 && pool.reserved_bytes == 0) return;
 
   std::vector<TargetSpace> targets;
   uint64_t step_bytes = kGiB;
   for (const TargetRecord& record : state_.get_records<TargetRecord>()) {
     const TargetInfo& target = record.info;
-    if (!is_target_usable(target)) continue;
+    if (target.pool_id != pool.id || !is_target_usable(target)) continue;
     const TargetReport report = monitor_.get_report(target.id);
     targets.push_back({target.domain_id, report.is_reachable
                                              ? report.status.available_bytes + report.status.backlog_bytes
@@ -129,11 +136,10 @@ void SpaceReserver::update_reserved_bytes() {
       step_bytes = std::min(step_bytes, divide_rounding_up(target.resync_reserve_bytes, kStepsPerReserve));
   }
   const uint64_t reserved_bytes =
-      round_down(compute_reserved_bytes(targets, total.deferred_bytes, total.domain_count), step_bytes);
+      round_down(compute_reserved_bytes(targets, total.byte_count, total.domain_count), step_bytes);
   // The previous term may have counted the shards that have not reported yet.
-  settings.reserved_bytes = is_complete ? reserved_bytes : std::max(reserved_bytes, settings.reserved_bytes);
-  state_.put_settings(settings);
-  state_.commit_without_waiting();
+  pool.reserved_bytes = is_complete ? reserved_bytes : std::max(reserved_bytes, pool.reserved_bytes);
+  state_.put_pool(pool);
 }
 
 }  // namespace ridge

@@ -18,7 +18,7 @@ struct TargetSpace {
 uint64_t compute_reserved_bytes(std::span<const TargetSpace> targets, uint64_t deferred_bytes,
                                 uint32_t domain_count);
 
-// Serves protocol/space_messages.h, and derives ClusterSettings::reserved_bytes from the shards' reports.
+// Serves protocol/space_messages.h, and derives PoolInfo::reserved_bytes from the shards' reports.
 class SpaceReserver {
  public:
   SpaceReserver(RootState& state, StorageMonitor& monitor);
@@ -36,6 +36,7 @@ class SpaceReserver {
 
   Task<> run_updates();
   void update_reserved_bytes();
+  void update_pool(PoolInfo pool);
 
   RootState& state_;
   StorageMonitor& monitor_;

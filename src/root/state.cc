@@ -70,12 +70,20 @@ ClusterMap RootState::get_map_changes(uint64_t known_epoch) const {
           .shards = get_changed_entries(get_records<ShardRecord>(), known_epoch),
           .servers = get_changed_entries(get_records<ServerRecord>(), known_epoch),
           .targets = get_changed_entries(get_records<TargetRecord>(), known_epoch),
-          .format_version = header_.format_version};
+          .format_version = header_.format_version,
+          .pools = header_.pools};
 }
 
 void RootState::put_settings(const ClusterSettings& settings) {
   if (encode(settings) != encode(header_.settings)) has_map_changed_ = true;
   header_.settings = settings;
+}
+
+void RootState::put_pool(const PoolInfo& pool) {
+  auto entry = std::ranges::find(header_.pools, pool.id, &PoolInfo::id);
+  if (entry == header_.pools.end()) entry = header_.pools.emplace(entry);
+  has_map_changed_ |= encode(pool) != encode(*entry);
+  *entry = pool;
 }
 
 void RootState::put_format_version(uint32_t version) {

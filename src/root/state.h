@@ -51,6 +51,8 @@ class RootState {
   template <typename Record>
   void put_record(Record record, bool should_force_new_epoch = false);
   void put_settings(const ClusterSettings& settings);
+  // Replaces the pool with the same id, or adds it.
+  void put_pool(const PoolInfo& pool);
   void put_format_version(uint32_t version);
   void erase_replaying_shard(ShardId shard_id);
   // Continues far above `epoch`, and marks every entry as changed.

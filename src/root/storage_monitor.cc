@@ -230,7 +230,8 @@ Task<> StorageMonitor::run_health_rounds() {
       if (target.info.state != TargetState::kUp)
         health_detector_.remove_target(target.info.id);
       else
-        health_detector_.add_sample(target.info.id, target.info.health, observation.health_sample);
+        health_detector_.add_sample(target.info.id, target.info.health, observation.health_sample,
+                                    target.info.pool_id);
     }
     health_detector_.finish_round();
     for (const TargetRecord& current_target : targets) {

@@ -104,6 +104,7 @@ Task<Result<MapEpochReply>> StorageRegistry::change_server(const Identity& /*cal
     state_.commit_without_waiting();
     co_await monitor_.refresh_targets(target_ids);
   }
+  pools_.update_groups();
   co_return MapEpochReply{co_await state_.commit()};
 }
 
@@ -224,6 +225,7 @@ Status StorageRegistry::check_registration(const RegisterTargetsRequest& request
   }
   for (const TargetRegistration& registration : request.targets) {
     const TargetRecord* target = find_disk(registration.disk_id);
+    RIDGE_TRY(pools_.check_pool(request.pool_name, target));
     if (target == nullptr && is_unclaimed(registration.id)) continue;
     if (target == nullptr && registration.id == TargetId{})
       RIDGE_TRY(check_disks_are_mounted(request, registration));
@@ -302,16 +304,22 @@ std::vector<TargetId> StorageRegistry::apply_registration(const RegisterTargetsR
   record.info = server;
   state_.put_record(std::move(record));
 
+  const PoolId pool_id = pools_.add_pool(request.pool_name);
+  const PlacementGroupId group_id =
+      pools_.select_group({.server_id = server.id, .domain_id = server.domain_id, .pool_id = pool_id});
   std::vector<TargetId> ids;
   for (const TargetRegistration& registration : request.targets) {
     TargetRecord target{.info = {.id = state_.get_next_id<TargetRecord>(),
                                  .domain_id = server.domain_id,
-                                 .state = TargetState::kDown},
+                                 .state = TargetState::kDown,
+                                 .pool_id = pool_id},
                         .disk_id = registration.disk_id};
     if (registration.id != TargetId{}) target.info.id = registration.id;
     if (const TargetRecord* known_target = find_disk(registration.disk_id)) target = *known_target;
     target.info.server_id = server.id;
     target.info.address = request.address;
+    target.info.group_id = group_id;
+    target.info.is_rotational = request.is_rotational;
     target.directory = registration.directory;
     target.mount_point = registration.mount_point;
     target.domain_name = request.domain_name;
@@ -319,6 +327,7 @@ std::vector<TargetId> StorageRegistry::apply_registration(const RegisterTargetsR
     state_.put_record(std::move(target));
     monitor_.watch_target(ids.back());
   }
+  pools_.update_groups();
   return ids;
 }
 

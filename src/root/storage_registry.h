@@ -1,5 +1,6 @@
 #pragma once
 
+#include "root/pool_registry.h"
 #include "root/storage_monitor.h"
 
 namespace ridge {
@@ -7,7 +8,8 @@ namespace ridge {
 // Serves the requests that add and change storage servers.
 class StorageRegistry {
  public:
-  StorageRegistry(RootState& state, StorageMonitor& monitor) : state_(state), monitor_(monitor) {}
+  StorageRegistry(RootState& state, StorageMonitor& monitor, const RootOptions& options)
+      : state_(state), monitor_(monitor), pools_(state, options) {}
 
   Task<Result<RegisterTargetsReply>> register_targets(const Identity& caller, RegisterTargetsRequest request);
   Task<Result<MapEpochReply>> change_server(const Identity& caller, ChangeServerRequest request);
@@ -37,6 +39,7 @@ class StorageRegistry {
 
   RootState& state_;
   StorageMonitor& monitor_;
+  PoolRegistry pools_;
 };
 
 }  // namespace ridge

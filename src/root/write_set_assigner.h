@@ -9,7 +9,8 @@ namespace ridge {
 
 // Chooses the members of write sets by deficit round robin. Each assignment gives all targets credit in
 // proportion to their free space, and a new membership costs one. So the writers that are active cover the
-// targets evenly. Ties are random, so that sets overlap in ever new ways.
+// targets evenly. Ties are random, so that sets overlap in ever new ways. A set lies in one placement
+// group, and moves to another once that has clearly more credit.
 class WriteSetAssigner {
  public:
   // `targets` is parallel to ClusterMap::targets.
@@ -17,6 +18,9 @@ class WriteSetAssigner {
                                                std::span<const TargetInfo* const> targets);
 
  private:
+  PlacementGroupId select_group(const AssignWriteSetRequest& request,
+                                std::span<const TargetInfo* const> targets) const;
+
   std::vector<double> credits_;  // Parallel to ClusterMap::targets.
 };
 

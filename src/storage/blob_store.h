@@ -46,7 +46,7 @@ class BlobStore {
   Task<> restore_damage(std::vector<BlobId> blob_ids);
 
   TargetStatus get_status();
-  // Keeps ClusterSettings::reserved_bytes from clients.
+  // Keeps PoolInfo::reserved_bytes from clients.
   void set_reserved_bytes(uint64_t byte_count) { engine_.budget.set_reserved_bytes(byte_count); }
   // True if the reserved space exceeds TargetOptions::max_backlog_bytes.
   bool is_backlog_full();

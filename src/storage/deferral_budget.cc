@@ -6,11 +6,12 @@
 #include <numeric>
 
 #include "base/simulation_hooks.h"
+#include "layout/writable_space.h"
 
 namespace ridge::storage {
 namespace {
 
-// The rest covers the rounding of ClusterSettings::reserved_bytes, record headers and padding.
+// The rest covers the rounding of PoolInfo::reserved_bytes, record headers and padding.
 constexpr double kUsableReserveFraction = 0.75;
 
 }  // namespace
@@ -18,24 +19,36 @@ constexpr double kUsableReserveFraction = 0.75;
 void DeferralBudget::load_map(const ClusterMap& map) {
   map_epoch_ = map.epoch;
   target_count_ = 0;
-  absl::flat_hash_map<DomainId, uint64_t> reserves;
+  domain_count_ = count_usable_domains(map);
+  BytesByPool reserves;
   for (const TargetInfo& target : map.targets) {
     if (!is_target_usable(target)) continue;
     ++target_count_;
-    reserves[target.domain_id] += target.available_bytes > 0 ? target.resync_reserve_bytes : 0;
+    reserves[target.pool_id][target.domain_id] +=
+        target.available_bytes > 0 ? target.resync_reserve_bytes : 0;
   }
   remaining_reserves_.clear();
-  for (const auto& [domain_id, reserve_bytes] : reserves) remaining_reserves_.push_back(reserve_bytes);
-  std::ranges::sort(remaining_reserves_, std::greater());
-  std::partial_sum(remaining_reserves_.rbegin(), remaining_reserves_.rend(), remaining_reserves_.rbegin());
+  for (const auto& [pool_id, domain_reserves] : reserves) {
+    std::vector<uint64_t>& sums = remaining_reserves_[pool_id];
+    for (const auto& [domain_id, reserve_bytes] : domain_reserves) sums.push_back(reserve_bytes);
+    std::ranges::sort(sums, std::greater());
+    std::partial_sum(sums.rbegin(), sums.rend(), sums.rbegin());
+  }
 }
 
-bool DeferralBudget::try_charge(const ClusterMap& map, uint64_t byte_count, uint32_t domain_count) {
+bool DeferralBudget::try_charge(const ClusterMap& map, uint64_t byte_count, uint32_t domain_count,
+                                std::span<const PoolId> pool_ids) {
   if (map.epoch != map_epoch_) load_map(map);
   // With too few domains no amount of space protects the chunk. It is accepted and reported as unprotected.
-  if (domain_count > remaining_reserves_.size() || RIDGE_IS_BUG_PLANTED("unreserved-redundancy")) return true;
-  // The placement rule excludes at most `domain_count - 1` domains for any unit.
-  const uint64_t reserve_bytes = remaining_reserves_[domain_count - 1];
+  if (domain_count > domain_count_ || RIDGE_IS_BUG_PLANTED("unreserved-redundancy")) return true;
+  uint64_t reserve_bytes = UINT64_MAX;
+  for (const PoolId pool_id : pool_ids.empty() ? std::span(&kDefaultPool, 1) : pool_ids) {
+    const auto entry = remaining_reserves_.find(pool_id);
+    if (entry == remaining_reserves_.end()) return false;
+    // The placement rule excludes at most `domain_count - 1` domains for any unit.
+    const std::vector<uint64_t>& sums = entry->second;
+    reserve_bytes = std::min(reserve_bytes, sums[std::clamp<size_t>(domain_count, 1, sums.size()) - 1]);
+  }
   if (reserve_bytes == 0) return false;
   const double fraction =
       static_cast<double>(byte_count * target_count_) / static_cast<double>(reserve_bytes);

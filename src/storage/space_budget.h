@@ -45,7 +45,7 @@ class SpaceBudget {
   uint64_t get_available_bytes();
   // The size of the reserve that only resync and compaction may use.
   uint64_t get_resync_reserve();
-  // The part of ClusterSettings::reserved_bytes that is free.
+  // The part of PoolInfo::reserved_bytes that is free.
   uint64_t get_reserved_bytes();
   void set_reserved_bytes(uint64_t byte_count) { reserved_bytes_ = byte_count; }
   Claim claim_space(uint64_t byte_count);

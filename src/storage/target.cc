@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "cluster/connection.h"
+#include "layout/pools.h"
 #include "protocol/change_log.h"
 #include "protocol/receipt_authority.h"
 #include "protocol/space_messages.h"
@@ -105,6 +106,7 @@ class TargetService {
     if (request.io_class == IoClass::kClient) last_client_put_time_ = get_time();
     const uint64_t redundancy_bytes = request.redundancy_bytes;
     const uint32_t domain_count = std::max(request.domain_count, 1U);
+    const std::vector<PoolId> pool_ids = std::move(request.redundancy_pool_ids);
     const uint64_t map_epoch = request.map_epoch;
     const bool needs_receipt = request.io_class == IoClass::kClient;
     const BlobDescription blob{blob_id, target_id_, request.data.size(), request.checksum,
@@ -130,11 +132,12 @@ class TargetService {
     collector_.record_put(blob_id);
     PutBlobReply reply{.disk_time = get_time() - start_time};
     if (needs_receipt) reply.receipt = receipts_.issue_receipt(caller, blob, fingerprint);
-    if (redundancy_bytes == 0 || try_defer_redundancy(redundancy_bytes, domain_count)) co_return reply;
+    if (redundancy_bytes == 0 || try_defer_redundancy(redundancy_bytes, domain_count, pool_ids))
+      co_return reply;
     // The writer's map may have more targets with free space.
     if (connection_.get_map()->epoch < map_epoch)
       co_await with_timeout(kMapFetchTimeout, connection_.require_map_epoch(map_epoch));
-    reply.is_deferral_refused = !try_defer_redundancy(redundancy_bytes, domain_count);
+    reply.is_deferral_refused = !try_defer_redundancy(redundancy_bytes, domain_count, pool_ids);
     co_return reply;
   }
 
@@ -155,11 +158,11 @@ class TargetService {
     next_space_check_time_ = get_time() + kSpaceCheckInterval;
   }
 
-  bool try_defer_redundancy(uint64_t byte_count, uint32_t domain_count) {
+  bool try_defer_redundancy(uint64_t byte_count, uint32_t domain_count, std::span<const PoolId> pool_ids) {
     // Without a leader, the root group reserves no space for the earlier puts.
     if (connection_.has_root_leader()) deferral_budget_.expire_charges(get_time());
     return !store_.is_backlog_full() &&
-           deferral_budget_.try_charge(*connection_.get_map(), byte_count, domain_count);
+           deferral_budget_.try_charge(*connection_.get_map(), byte_count, domain_count, pool_ids);
   }
 
   Task<Result<ReadBlobReply>> read_blob(const Identity& caller, ReadBlobRequest request) {
@@ -205,7 +208,8 @@ class TargetService {
     uint64_t known_sequence = 0;
     while (true) {
       const TargetInfo* target = connection_.get_map()->find_target(target_id);
-      store_.set_reserved_bytes(connection_.get_settings().reserved_bytes);
+      const PoolInfo* pool = target != nullptr ? find_pool(*connection_.get_map(), target->pool_id) : nullptr;
+      store_.set_reserved_bytes(pool != nullptr ? pool->reserved_bytes : 0);
       // The sequence rises when the target returns from an outage, during which shards may have dropped
       // deletions.
       if (target != nullptr && target->reconcile_sequence != known_sequence) {

@@ -38,16 +38,35 @@ bool is_target_failure(ErrorCode code) {
          code == ErrorCode::kProtocol;
 }
 
-// True if resync will find free space in `domain_count` failure domains, or in all that the cluster has.
-bool has_space_in_domains(const ClusterMap& map, uint32_t domain_count,
+// True if resync will find free space in `domain_count` failure domains, or in all that the pool has.
+bool has_space_in_domains(const ClusterMap& map, PoolId pool_id, uint32_t domain_count,
                           std::span<const TargetId> full_target_ids) {
   absl::flat_hash_set<DomainId> domain_ids;
   for (const TargetInfo& target : map.targets) {
-    if (is_target_usable(target) && target.available_bytes > 0 &&
+    if (target.pool_id == pool_id && is_target_usable(target) && target.available_bytes > 0 &&
         std::ranges::count(full_target_ids, target.id) == 0)
       domain_ids.insert(target.domain_id);
   }
-  return domain_ids.size() >= std::min(domain_count, count_usable_domains(map));
+  return domain_ids.size() >= std::min(domain_count, count_usable_domains(map, pool_id));
+}
+
+// The units of a stripe join the others of their generation.
+TargetPreference make_preference(const UnitSlot& slot, const ChunkPlacement& placement,
+                                 const StoreOptions& options) {
+  const MoveDestination destination =
+      options.destination.value_or(MoveDestination{get_mirror_pool(options.mirror_pools, slot.mirror_id)});
+  TargetPreference preference{destination.pool_id, destination.group_id, destination.group_id.has_value(),
+                              options.destination ? PoolFallback::kNever : options.pool_fallback};
+  if (!preference.group_id && !RIDGE_IS_BUG_PLANTED("repair-ignores-placement-group"))
+    preference.group_id = placement.get_home_group(destination.pool_id, slot.generation);
+  return preference;
+}
+
+// Returns the rule for the remaining attempts, after a target has answered that it is full.
+PoolFallback restrict_fallback(PoolFallback fallback) {
+  if (fallback == PoolFallback::kUnlessFull && !RIDGE_IS_BUG_PLANTED("writes-overflow-pool"))
+    return PoolFallback::kNever;
+  return fallback == PoolFallback::kAlways ? PoolFallback::kFirst : fallback;
 }
 
 void record_server_failure(TargetMonitor& monitor, const ClusterMap& map, TargetId target_id) {
@@ -69,13 +88,13 @@ Task<bool> start_rebalancing(ClusterConnection& connection) {
 Result<std::vector<BlobWriter::Choice>> BlobWriter::choose_targets(
     std::span<const UnitSlot> slots, const ChunkPlacement& placement,
     std::span<const TargetId> failed_target_ids, const StoreOptions& options) {
-  const std::vector<const TargetInfo*> candidates =
-      write_set_.list_candidates(slots.size(), placement, failed_target_ids);
+  const std::vector<const TargetInfo*> candidates = selector_.list_candidates(
+      make_preference(slots.front(), placement, options), slots, placement, failed_target_ids);
   auto targets = placement.match_targets(slots, candidates);
   if (options.should_prefer_healthy) {
     std::vector<const TargetInfo*> healthy_candidates = candidates;
     std::erase_if(healthy_candidates,
-                  [&](const TargetInfo* target) { return !write_set_.is_healthy(*target); });
+                  [&](const TargetInfo* target) { return !selector_.is_healthy(*target); });
     if (auto healthy_targets = placement.match_targets(slots, healthy_candidates))
       targets = std::move(healthy_targets);
   }
@@ -94,58 +113,57 @@ Result<std::vector<BlobWriter::Choice>> BlobWriter::choose_targets(
   return choices;
 }
 
-Status BlobWriter::check_placement(std::span<const UnitSlot> slots, const ChunkPlacement& placement) {
-  RIDGE_TRY(choose_targets(slots, placement, {}, {}));
+Status BlobWriter::check_placement(std::span<const UnitSlot> slots, const ChunkPlacement& placement,
+                                   const StoreOptions& options) {
+  if (!slots.empty()) RIDGE_TRY(choose_targets(slots, placement, {}, options));
   return {};
 }
 
 Task<std::optional<BlobWriter::Choice>> BlobWriter::choose_target_by_load(
-    const ChunkPlacement& placement, std::span<const TargetId> failed_target_ids) {
-  std::vector<TargetId> target_ids;
-  for (const TargetInfo* target :
-       write_set_.list_candidates(kRankedTargetCount, placement, failed_target_ids)) {
-    if (write_set_.is_healthy(*target) && !placement.uses_domain(target->domain_id))
-      target_ids.push_back(target->id);
-  }
+    TargetPreference preference, const ChunkPlacement& placement,
+    std::span<const TargetId> failed_target_ids) {
+  std::vector<TargetId> target_ids =
+      selector_.list_alternatives(preference, kRankedTargetCount, placement, failed_target_ids);
   if (target_ids.size() < 2) co_return std::nullopt;
   for (const TargetId target_id :
        co_await sort_targets_by_load(connection_, monitor_, std::move(target_ids))) {
     // The chunk's other units may have been placed meanwhile.
     const TargetInfo& target = *connection_.get_map()->find_target(target_id);
-    if (write_set_.is_healthy(target) && !placement.uses_domain(target.domain_id))
+    if (selector_.is_healthy(target) && !placement.uses_domain(target.domain_id))
       co_return Choice{target_id, target.domain_id};
   }
   co_return std::nullopt;
 }
 
-Task<> BlobWriter::put_blob(Put& put, PutBlobRequest request, CallOptions options, Condition& finished) {
+Task<> BlobWriter::put_blob(WriteSet& write_set, Put& put, PutBlobRequest request, CallOptions options,
+                            Condition& finished) {
   const TimePoint start_time = get_time();
-  write_set_.record_placement(put.choice.target_id, request.data.size());
+  write_set.record_placement(put.choice.target_id, request.data.size());
   put.reply = co_await connection_.call_target(put.choice.target_id, request, options);
   if (*put.reply) {
-    write_set_.record_latency(put.choice.target_id, get_time() - start_time);
+    write_set.record_latency(put.choice.target_id, get_time() - start_time);
     disk_monitor_.record_put((*put.reply)->disk_time, request.redundancy_bytes > 0 ? request.data.size() : 0);
   }
   finished.notify_all();
 }
 
-Task<> BlobWriter::check_load(TargetId target_id, Duration put_age) {
+Task<> BlobWriter::check_load(const WriteSet& write_set, TargetId target_id, Duration put_age) {
   const bool is_slow = co_await is_load_outlier(connection_, monitor_, target_id,
-                                                write_set_.list_members(kMaxComparedTargetCount), put_age);
+                                                write_set.list_members(kMaxComparedTargetCount), put_age);
   load_checks_[target_id].slow_until = get_time() + (is_slow ? 2 * kMinOverdueAge : 0s);
 }
 
-bool BlobWriter::is_target_slow(TargetId target_id, Duration put_age) {
+bool BlobWriter::is_target_slow(const WriteSet& write_set, TargetId target_id, Duration put_age) {
   const TargetInfo& target = *connection_.get_map()->find_target(target_id);
   if (target.state != TargetState::kUp || target.health != TargetHealth::kHealthy) return true;
   if (get_time() >= load_checks_[target_id].next_query_time) {
     load_checks_[target_id].next_query_time = get_time() + kOverdueCheckInterval;
-    load_check_tasks_.spawn(check_load(target_id, put_age));
+    load_check_tasks_.spawn(check_load(write_set, target_id, put_age));
   }
   return get_time() < load_checks_[target_id].slow_until;
 }
 
-Task<> BlobWriter::wait_for_puts(std::span<const Put> puts, Condition& finished,
+Task<> BlobWriter::wait_for_puts(const WriteSet& write_set, std::span<const Put> puts, Condition& finished,
                                  absl::FunctionRef<bool()> can_move) {
   const TimePoint start_time = get_time();
   std::vector<TargetId> overdue_target_ids;
@@ -163,14 +181,15 @@ Task<> BlobWriter::wait_for_puts(std::span<const Put> puts, Condition& finished,
     const bool was_overdue = !overdue_target_ids.empty();
     clear_overdue_puts();
     if (const Duration age = get_time() - start_time; age >= kMinOverdueAge) {
-      const Duration overdue_age = std::max(kMinOverdueAge, write_set_.get_typical_latency() * 3 / 2);
+      const Duration overdue_age = std::max(kMinOverdueAge, write_set.get_typical_latency() * 3 / 2);
       for (const Put& put : puts) {
         if (put.reply || age < overdue_age) continue;
         overdue_target_ids.push_back(put.choice.target_id);
         ++overdue_put_counts_[overdue_server_ids.emplace_back(get_server_id(put.choice.target_id))];
       }
       if (!overdue_target_ids.empty() && overdue_put_counts_.size() <= kMaxSlowServerCount &&
-          std::ranges::all_of(overdue_target_ids, [&](TargetId id) { return is_target_slow(id, age); }) &&
+          std::ranges::all_of(overdue_target_ids,
+                              [&](TargetId id) { return is_target_slow(write_set, id, age); }) &&
           was_overdue && can_move()) {
         co_return;
       }
@@ -181,12 +200,14 @@ Task<> BlobWriter::wait_for_puts(std::span<const Put> puts, Condition& finished,
   }
 }
 
-bool BlobWriter::should_place_again(const StoreOptions& options,
+bool BlobWriter::should_place_again(const UnitSlot& slot, const StoreOptions& options,
                                     std::span<const TargetId> failed_target_ids) const {
   if (!options.can_place_again) return false;
+  const PoolId pool_id = get_mirror_pool(options.mirror_pools, slot.mirror_id);
   absl::flat_hash_set<DomainId> domain_ids;
   for (const TargetInfo& target : connection_.get_map()->targets) {
-    if (write_set_.is_healthy(target) && std::ranges::count(failed_target_ids, target.id) == 0)
+    if (options.pool_fallback == PoolFallback::kNever && target.pool_id != pool_id) continue;
+    if (selector_.is_healthy(target) && std::ranges::count(failed_target_ids, target.id) == 0)
       domain_ids.insert(target.domain_id);
   }
   return domain_ids.size() >= options.domain_count;
@@ -201,9 +222,9 @@ bool BlobWriter::can_move_units(const Stripe& stripe, std::span<const Put> puts,
     failed_target_ids.push_back(puts[index].choice.target_id);
   }
   const auto choices = choose_targets(slots, placement, failed_target_ids, options);
-  if (!choices) return should_place_again(options, failed_target_ids);
+  if (!choices) return should_place_again(slots.front(), options, failed_target_ids);
   return std::ranges::all_of(*choices, [&](const Choice& choice) {
-    return write_set_.is_healthy(*connection_.get_map()->find_target(choice.target_id));
+    return selector_.is_healthy(*connection_.get_map()->find_target(choice.target_id));
   });
 }
 
@@ -215,7 +236,10 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
                                           options.excluded_target_ids.end());
   const size_t max_failure_count = failed_target_ids.size() + units.size() + kMaxExtraFailureCount;
   std::optional<Error> target_error;
-  const auto pending_bytes = write_set_.track_pending_bytes(units.size() * units.front().data.size());
+  const auto get_preference = [&] { return make_preference(units.front().slot, placement, options); };
+  const PoolId pool_id = get_preference().pool_id;
+  const auto pending_bytes =
+      selector_.get_write_set(get_preference()).track_pending_bytes(units.size() * units.front().data.size());
   while (!units.empty()) {
     if (failed_target_ids.size() >= max_failure_count) co_return *target_error;
     std::vector<UnitSlot> slots;
@@ -227,27 +251,29 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
       unit.blob->blob_id = *blob_id;
       slots.push_back(unit.slot);
     }
-    co_await write_set_.prepare_members(slots.size(), placement);
+    co_await selector_.get_write_set(get_preference())
+        .prepare_members(slots.size(), placement, options.domain_count);
     std::optional<Choice> ranked_choice;
     if (units.size() == 1 && units.front().data.size() >= kMinRankedUnitSize &&
         disk_monitor_.has_long_queues())
-      ranked_choice = co_await choose_target_by_load(placement, failed_target_ids);
+      ranked_choice = co_await choose_target_by_load(get_preference(), placement, failed_target_ids);
     const Result<std::vector<Choice>> choices =
         ranked_choice ? std::vector{*ranked_choice}
                       : choose_targets(slots, placement, failed_target_ids, options);
-    if (!choices && should_place_again(options, failed_target_ids)) co_return choices.error();
+    if (!choices && should_place_again(slots.front(), options, failed_target_ids)) co_return choices.error();
     if (!choices) co_return target_error.value_or(choices.error());
 
+    WriteSet& write_set = selector_.get_write_set(get_preference());
     std::vector<Put> puts(units.size());
     Condition put_finished;
     TaskGroup put_tasks;
     for (size_t index = 0; index < units.size(); ++index) {
       const PendingUnit& unit = units[index];
       unit.blob->target_id = (*choices)[index].target_id;
-      placement.add_unit(unit.slot, (*choices)[index].domain_id);
+      placement.add_unit(unit.slot, *connection_.get_map()->find_target(unit.blob->target_id));
       puts[index].choice = (*choices)[index];
       put_tasks.spawn(
-          put_blob(puts[index],
+          put_blob(write_set, puts[index],
                    PutBlobRequest{.blob_id = unit.blob->blob_id,
                                   .checksum = unit.blob->checksum,
                                   .unit_set_id = unit.unit_set_id,
@@ -258,7 +284,9 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
                                   .domain_count = options.domain_count,
                                   .map_epoch = connection_.get_map()->epoch,
                                   .should_cache = options.should_cache,
-                                  .needs_fingerprint = options.needs_fingerprint},
+                                  .needs_fingerprint = options.needs_fingerprint,
+                                  .redundancy_pool_ids = {options.redundancy_pool_ids.begin(),
+                                                          options.redundancy_pool_ids.end()}},
                    options.io_class == IoClass::kClient && !target_error ? kClientCallOptions : CallOptions(),
                    put_finished));
     }
@@ -266,7 +294,7 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
       return stripe.move_count < kMaxMoveCount &&
              can_move_units(stripe, puts, placement, failed_target_ids, options);
     };
-    co_await wait_for_puts(puts, put_finished, can_move);
+    co_await wait_for_puts(write_set, puts, put_finished, can_move);
     stripe.move_count += put_tasks.size() > 0;
     put_tasks.cancel_all();
 
@@ -303,9 +331,10 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
       failed_units.push_back(std::move(units[index]));
     }
     units = std::move(failed_units);
+    if (!full_target_ids.empty()) options.pool_fallback = restrict_fallback(options.pool_fallback);
     if (options.allows_weak_placement && !full_target_ids.empty())
       options.allows_weak_placement =
-          has_space_in_domains(*connection_.get_map(), options.domain_count, full_target_ids);
+          has_space_in_domains(*connection_.get_map(), pool_id, options.domain_count, full_target_ids);
   }
   co_return {};
 }

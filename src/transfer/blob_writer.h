@@ -6,11 +6,12 @@
 #include <vector>
 
 #include "cluster/connection.h"
+#include "layout/pools.h"
 #include "protocol/space_messages.h"
 #include "protocol/storage_messages.h"
 #include "runtime/synchronization.h"
 #include "transfer/stripe.h"
-#include "transfer/write_set.h"
+#include "transfer/target_selector.h"
 
 namespace ridge {
 
@@ -44,6 +45,10 @@ struct StoreOptions {
   bool should_cache = false;        // Resync will read these units soon.
   bool needs_fingerprint = false;   // See PutBlobRequest.
   ReceiptList* receipts = nullptr;  // If set, it gets the receipt of each stored blob.
+  std::span<const MirrorPool> mirror_pools;
+  std::span<const PoolId> redundancy_pool_ids;  // See PutBlobRequest.
+  PoolFallback pool_fallback = PoolFallback::kUnlessFull;
+  std::optional<MoveDestination> destination;  // If set, it overrides `mirror_pools` and `pool_fallback`.
 };
 
 // Whether a write may be committed before its copies and parity are stored.
@@ -53,7 +58,7 @@ enum class Deferral : uint8_t { kGranted, kRefused };
 class BlobWriter {
  public:
   explicit BlobWriter(ClusterConnection& connection, WriteSetOptions options = {})
-      : connection_(connection), write_set_(connection_, monitor_, disk_monitor_, options) {}
+      : connection_(connection), selector_(connection_, monitor_, disk_monitor_, options) {}
 
   // Stores `units`, which belong to one stripe, and adds them to `placement`. Every attempt uses a new blob
   // id, so that a late write on an abandoned target is garbage. kRefused means too few failure domains.
@@ -65,7 +70,8 @@ class BlobWriter {
                                           BlobIdSource& blob_ids, StoreOptions options);
 
   // Returns kRefused if the writable targets cannot take `slots` under the placement rule.
-  Status check_placement(std::span<const UnitSlot> slots, const ChunkPlacement& placement);
+  Status check_placement(std::span<const UnitSlot> slots, const ChunkPlacement& placement,
+                         const StoreOptions& options);
   // Makes the target the last choice for some seconds.
   void record_failure(TargetId target_id) { monitor_.record_failure(target_id); }
   const DiskMonitor& get_disk_monitor() const { return disk_monitor_; }
@@ -98,16 +104,20 @@ class BlobWriter {
                                              std::span<const TargetId> failed_target_ids,
                                              const StoreOptions& options);
   // Returns the least busy of the next few members, or nullopt if `placement` uses all of their domains.
-  Task<std::optional<Choice>> choose_target_by_load(const ChunkPlacement& placement,
+  Task<std::optional<Choice>> choose_target_by_load(TargetPreference preference,
+                                                    const ChunkPlacement& placement,
                                                     std::span<const TargetId> failed_target_ids);
-  Task<> put_blob(Put& put, PutBlobRequest request, CallOptions options, Condition& finished);
+  Task<> put_blob(WriteSet& write_set, Put& put, PutBlobRequest request, CallOptions options,
+                  Condition& finished);
   // Returns the latest verdict, and starts to renew one that is not recent.
-  bool is_target_slow(TargetId target_id, Duration put_age);
-  Task<> check_load(TargetId target_id, Duration put_age);
+  bool is_target_slow(const WriteSet& write_set, TargetId target_id, Duration put_age);
+  Task<> check_load(const WriteSet& write_set, TargetId target_id, Duration put_age);
   // Returns once each put has a reply, or the rest are on a few slow targets
   // and `can_move` accepts these.
-  Task<> wait_for_puts(std::span<const Put> puts, Condition& finished, absl::FunctionRef<bool()> can_move);
-  bool should_place_again(const StoreOptions& options, std::span<const TargetId> failed_target_ids) const;
+  Task<> wait_for_puts(const WriteSet& write_set, std::span<const Put> puts, Condition& finished,
+                       absl::FunctionRef<bool()> can_move);
+  bool should_place_again(const UnitSlot& slot, const StoreOptions& options,
+                          std::span<const TargetId> failed_target_ids) const;
   // True if healthy targets can take the units of `stripe` whose `puts` have no reply.
   bool can_move_units(const Stripe& stripe, std::span<const Put> puts, ChunkPlacement placement,
                       std::vector<TargetId> failed_target_ids, const StoreOptions& options);
@@ -119,7 +129,7 @@ class BlobWriter {
   ClusterConnection& connection_;
   TargetMonitor monitor_;
   DiskMonitor disk_monitor_;
-  WriteSet write_set_;
+  TargetSelector selector_;
   absl::flat_hash_map<ServerId, size_t> overdue_put_counts_;
   absl::flat_hash_map<TargetId, LoadCheck> load_checks_;
   TaskGroup load_check_tasks_;

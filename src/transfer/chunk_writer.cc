@@ -38,7 +38,8 @@ uint64_t estimate_deferred_bytes(const FileLayout& layout, const Layer& layer) {
 
 StoreOptions ChunkUpload::make_store_options(const FileLayout& layout) {
   return {.needs_fingerprint = std::ranges::count(layout.mirrors, MirrorKind::kParity, &Mirror::kind) > 0,
-          .receipts = &receipts_};
+          .receipts = &receipts_,
+          .mirror_pools = mirror_pools_};
 }
 
 StoreOptions ChunkUpload::make_delayed_store_options(const FileLayout& layout, uint64_t byte_count) {
@@ -157,6 +158,7 @@ Task<Status> ChunkUpload::store_delayed(const FileLayout& layout, const ByteChai
       timing == RedundancyTiming::kWithFirstCopy && planner.has_buffer_space(redundancy_bytes);
   StoreOptions options = make_delayed_store_options(layout, data.size());
   options.redundancy_bytes = redundancy_bytes > 0 ? estimate_deferred_bytes(layout, write_.layer) : 0;
+  options.redundancy_pool_ids = redundancy_pool_ids_;
   options.should_cache = !is_concurrent && redundancy_bytes > 0;
   const auto upload = planner.get_link_monitor().track_upload();
   std::optional<Result<Deferral>> deferral;
@@ -191,6 +193,9 @@ Task<Status> ChunkUpload::store(const FileLayout& layout, ChunkData chunk_data) 
   const ByteChain& data = chunk_data.data;
   const WritePlan plan = writer_.planner.plan_write(layout, chunk_data);
   primary_id_ = get_primary_mirror(layout).id;
+  mirror_pools_ = list_mirror_pools(layout);
+  if (!mirror_pools_.empty())
+    std::ranges::copy(list_synchronized_pools(layout), std::back_inserter(redundancy_pool_ids_));
   write_ = {
       .index = chunk_data.index,
       .layer = make_layer_shape(0, std::move(chunk_data.ranges),

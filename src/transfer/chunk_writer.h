@@ -64,6 +64,8 @@ class ChunkUpload {
   ChunkWrite write_;
   ReceiptList receipts_;  // Also of blobs that `write_` no longer has.
   MirrorId primary_id_{};
+  MirrorPools mirror_pools_;
+  std::vector<PoolId> redundancy_pool_ids_;
   ChunkPlacement placement_;
   bool is_redundancy_stored_ = false;
   Condition background_task_ended_;

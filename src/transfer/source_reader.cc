@@ -26,6 +26,12 @@ bool is_blob_missing(const Result<T>& result) {
   return result.has_error_code(ErrorCode::kNotFound) || result.has_error_code(ErrorCode::kCorrupt);
 }
 
+bool is_on_flash(const ChunkCopy& copy, const ClusterMap& map) {
+  const TargetInfo* target =
+      copy.layers.empty() ? nullptr : map.find_target(copy.layers.front().units.front().target_id);
+  return target == nullptr || !target->is_rotational;
+}
+
 ByteRange get_unit_hull(std::span<const Extent> extents) {
   return {extents.front().unit_offset, extents.back().unit_offset + extents.back().range.size()};
 }
@@ -59,6 +65,11 @@ Task<Result<ByteChain>> SourceReader::read_ranges(const Chunk& chunk, RangeList 
   std::vector<SourceGroup> groups = group_by_sources(chunk, ranges);
   std::vector<Task<Result<Fragments>>> reads;
   for (SourceGroup& group : groups) {
+    const auto is_fast_source = [&](const ChunkCopy* copy) {
+      return copy->generation == chunk.generation && is_on_flash(*copy, *connection_.get_map());
+    };
+    if (group.copies.size() > 1 && !is_on_flash(*group.copies.front(), *connection_.get_map()))
+      std::ranges::stable_partition(group.copies, is_fast_source);
     const auto preferred = std::ranges::find(group.copies, preferred_mirror_id, &ChunkCopy::mirror_id);
     if (preferred != group.copies.end() && (*preferred)->generation == chunk.generation) {
       std::iter_swap(group.copies.begin(), preferred);
@@ -145,20 +156,20 @@ Task<Result<SourceReader::Fragments>> SourceReader::read_extents(Copies copies, 
   const TargetInfo* target = connection_.get_map()->find_target(blob.target_id);
   SlowDomains* slow_domains =
       target != nullptr && methods.front() == Method::kDirect ? slow_domains_ : nullptr;
-  const DomainId domain_id = target != nullptr ? target->domain_id : DomainId{};
+  const PoolDomain domain = target != nullptr ? PoolDomain{target->pool_id, target->domain_id} : PoolDomain();
   const TimePoint start_time = get_time();
   Duration check_interval = get_hedge_delay(byte_count);
   if (slow_domains != nullptr) check_interval = std::min(check_interval, kOutlierCheckInterval);
   const auto may_hedge = [&] {
     const Duration latency = get_time() - start_time;
-    if (slow_domains != nullptr && slow_domains->try_insert(domain_id, latency)) return true;
+    if (slow_domains != nullptr && slow_domains->try_insert(domain, latency)) return true;
     return latency >= get_hedge_delay(byte_count) &&
            monitor_.take_hedge_budget(
                copies.size() > 1 ? byte_count : count_rebuild_bytes(layer, extents.front().unit_index));
   };
   RIDGE_CO_ASSIGN(auto results, co_await race_attempts<Fragments>(1, methods.size(), check_interval,
                                                                   may_hedge, start_attempt));
-  if (slow_domains != nullptr) slow_domains->record_latency(domain_id, get_time() - start_time);
+  if (slow_domains != nullptr) slow_domains->record_latency(domain, get_time() - start_time);
   co_return std::move(**std::ranges::find_if(results, &std::optional<Fragments>::has_value));
 }
 
@@ -345,7 +356,8 @@ Task<Result<Bytes>> SourceReader::send_request(ClusterConnection& connection, Ta
 bool SourceReader::is_healthy(const BlobRef& blob) const {
   const ClusterMap& map = *connection_.get_map();
   const TargetInfo* target = map.find_target(blob.target_id);
-  if (target != nullptr && slow_domains_ != nullptr && slow_domains_->contains(target->domain_id))
+  if (target != nullptr && slow_domains_ != nullptr &&
+      slow_domains_->contains({target->pool_id, target->domain_id}))
     return false;
   return is_blob_available(blob, map) && (target == nullptr || target->health == TargetHealth::kHealthy) &&
          !monitor_.is_suspect(blob.target_id);

@@ -7,8 +7,8 @@ namespace {
 // may grow by this fraction of what the disks have taken without saturating.
 constexpr uint64_t kInitialWindowBytes = 3 * kMiB;
 constexpr uint64_t kWindowGrowthDivisor = 4;
-// Redundancy up to this share of the data is stored even on saturated disks and links. It covers 8+2 parity.
-constexpr uint64_t kUnconditionalSharePercent = 26;
+// Redundancy up to this share of the data is stored even on saturated disks and links. It covers 8+3 parity.
+constexpr uint64_t kUnconditionalSharePercent = 38;
 
 bool is_unconditional(uint64_t byte_count, uint64_t redundancy_bytes) {
   return 100 * redundancy_bytes <= kUnconditionalSharePercent * byte_count;

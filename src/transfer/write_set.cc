@@ -26,8 +26,18 @@ constexpr Duration kIdleTimeout = 10s;
 
 }  // namespace
 
-bool WriteSet::is_healthy(const TargetInfo& target) const {
-  return is_target_assignable(target) && !monitor_.is_suspect(target.id);
+bool WriteSet::is_eligible(const TargetInfo& target) const {
+  return is_in_group(target) && is_target_assignable(target) && !monitor_.is_suspect(target.id);
+}
+
+void WriteSet::draw_group() {
+  const std::vector<TargetInfo>& targets = connection_.get_map()->targets;
+  if (std::ranges::any_of(targets, [&](const TargetInfo& target) { return is_eligible(target); })) return;
+  std::vector<PlacementGroupId> group_ids;
+  for (const TargetInfo& target : targets) {
+    if (target.pool_id == pool_id_ && is_target_assignable(target)) group_ids.push_back(target.group_id);
+  }
+  if (!group_ids.empty()) group_id_ = group_ids[get_random_index(group_ids.size())];
 }
 
 // While the disks are the limit, connections cost no time, and a faster drift balances bursts and repairs
@@ -58,9 +68,14 @@ Task<> WriteSet::renew_members() {
   // The other writes of this iteration of the event loop may need more members.
   co_await yield_now();
   width_ = std::exchange(needed_width_, 0);
-  AssignWriteSetRequest request{.width = static_cast<uint32_t>(width_),
-                                .avoided_target_ids = monitor_.list_suspects(kMaxWriteSetWidth),
-                                .is_resuming = std::exchange(is_resuming_, false)};
+  AssignWriteSetRequest request{
+      .width = static_cast<uint32_t>(width_),
+      .avoided_target_ids = monitor_.list_suspects(kMaxWriteSetWidth),
+      .is_resuming = std::exchange(is_resuming_, false),
+      .pool_id = pool_id_,
+      .group_id = fixed_group_id_,
+      .domain_count = static_cast<uint32_t>(std::exchange(needed_domain_count_, 0))};
+  if (options_.is_fixed && !members_.empty()) request.group_id = group_id_;
   std::vector<TargetId> previous_ids;
   for (const Member& member : members_) {
     previous_ids.push_back(member.target_id);
@@ -72,10 +87,14 @@ Task<> WriteSet::renew_members() {
   renewed_.notify_all();
   if (!reply || !*reply) co_return;
   const std::vector<TargetId>& target_ids = (*reply)->target_ids;
+  if (const TargetInfo* target =
+          target_ids.empty() ? nullptr : connection_.get_map()->find_target(target_ids.front());
+      target != nullptr && !fixed_group_id_)
+    group_id_ = target->group_id;
   // Members that the writer chose meanwhile stay, because it has paid for their connections.
   std::erase_if(members_, [&](const Member& member) {
-    return std::ranges::count(previous_ids, member.target_id) >
-           std::ranges::count(target_ids, member.target_id);
+    return !is_in_group(get_target(member)) || std::ranges::count(previous_ids, member.target_id) >
+                                                   std::ranges::count(target_ids, member.target_id);
   });
   for (const TargetId target_id : target_ids) {
     const auto member = std::ranges::find(members_, target_id, &Member::target_id);
@@ -89,10 +108,12 @@ Task<> WriteSet::renew_members() {
   quota_bytes_ = (*reply)->quota_bytes;
 }
 
-Task<> WriteSet::prepare_members(size_t unit_count, const ChunkPlacement& placement) {
+Task<> WriteSet::prepare_members(size_t unit_count, const ChunkPlacement& placement, uint32_t domain_count) {
   const TimePoint now = get_time();
   is_resuming_ |= !options_.is_fixed && now >= std::exchange(idle_time_, now + kIdleTimeout);
-  std::erase_if(members_, [&](const Member& member) { return !is_healthy(get_target(member)); });
+  std::erase_if(members_, [&](const Member& member) { return !is_eligible(get_target(member)); });
+  needed_domain_count_ =
+      std::clamp<size_t>(std::max<size_t>(unit_count, domain_count), needed_domain_count_, kMaxWriteSetWidth);
   const size_t required_count = unit_count + std::ranges::count_if(members_, [&](const Member& member) {
                                   return placement.uses_domain(get_target(member).domain_id);
                                 });
@@ -117,34 +138,7 @@ Task<> WriteSet::prepare_members(size_t unit_count, const ChunkPlacement& placem
     renewal_.spawn(renew_members());
   if (renewal_.size() > 0 && now < renewal_deadline_ && members_.size() < unit_count)
     co_await renewed_.wait_until(renewal_deadline_);
-}
-
-std::vector<const TargetInfo*> WriteSet::list_candidates(
-    size_t unit_count, const ChunkPlacement& placement, std::span<const TargetId> excluded_target_ids) const {
-  std::vector<const TargetInfo*> candidates;
-  size_t unused_domain_count = 0;
-  const auto add_candidate = [&](const TargetInfo& target) {
-    if (std::ranges::count(excluded_target_ids, target.id) == 0 &&
-        std::ranges::count(candidates, target.domain_id, &TargetInfo::domain_id) == 0) {
-      candidates.push_back(&target);
-      unused_domain_count += !placement.uses_domain(target.domain_id);
-    }
-    return unused_domain_count >= unit_count;
-  };
-  for (const Member& member : members_) {
-    if (is_healthy(get_target(member)) && add_candidate(get_target(member))) return candidates;
-  }
-
-  std::vector<const TargetInfo*> others;
-  for (const TargetInfo& target : connection_.get_map()->targets) {
-    if (is_target_writable(target)) others.push_back(&target);
-  }
-  std::ranges::shuffle(others, get_runtime().get_random());
-  std::ranges::stable_partition(others, [&](const TargetInfo* target) { return is_healthy(*target); });
-  for (const TargetInfo* target : others) {
-    if (add_candidate(*target)) break;
-  }
-  return candidates;
+  if (members_.empty() && !fixed_group_id_) draw_group();
 }
 
 std::vector<TargetId> WriteSet::list_members(size_t max_count) const {
@@ -156,7 +150,7 @@ std::vector<TargetId> WriteSet::list_members(size_t max_count) const {
 
 void WriteSet::record_placement(TargetId target_id, uint64_t byte_count) {
   if (std::ranges::count(members_, target_id, &Member::target_id) == 0) {
-    if (members_.size() >= width_) return;
+    if (members_.size() >= width_ || !is_in_group(*connection_.get_map()->find_target(target_id))) return;
     add_member(target_id);
   }
   uint64_t max_available_bytes = 1;

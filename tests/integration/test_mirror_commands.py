@@ -44,6 +44,7 @@ def test_create_and_layout_fields(shared_cluster: Cluster, store_directory: str)
         "degraded": False,
         "generation": layout["data_generation"],
         "flags": [],
+        "pool": "default",
         "servers": [],
         "source_mirror_id": 2,
         "k": 2,

@@ -41,7 +41,9 @@ std::vector<const TargetInfo*> rank_targets(const ClusterMap& map, std::span<con
       targets.push_back(&target);
   }
   std::ranges::shuffle(targets, get_runtime().get_random());
-  std::ranges::stable_sort(targets, {}, &TargetInfo::health);
+  // Replies wait for pages, so flash comes first.
+  std::ranges::stable_sort(
+      targets, {}, [](const TargetInfo* target) { return std::pair(target->health, target->is_rotational); });
   return targets;
 }
 

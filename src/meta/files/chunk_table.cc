@@ -17,6 +17,8 @@ bool needs_work(const Chunk* chunk) { return chunk != nullptr && chunk->flags.ne
 
 bool is_colocated(const Chunk* chunk) { return chunk != nullptr && chunk->flags.is_colocated; }
 
+bool is_displaced(const Chunk* chunk) { return chunk != nullptr && chunk->flags.is_displaced; }
+
 bool is_foldable(const Chunk* chunk) { return chunk != nullptr && has_reclaimable_bytes(*chunk); }
 
 }  // namespace
@@ -168,7 +170,7 @@ void ChunkTable::account_blobs(Transaction& transaction, InodeId inode_id, Chunk
 void ChunkTable::replace_chunk(Transaction& transaction, InodeId inode_id, const Chunk* old_chunk,
                                const Chunk* new_chunk) {
   const ChunkIndex index = (new_chunk != nullptr ? new_chunk : old_chunk)->index;
-  totals_.count_deferred_bytes(inode_id, old_chunk, new_chunk);
+  totals_.count_chunk_flags(inode_id, old_chunk, new_chunk);
   account_blobs(transaction, inode_id, index, old_chunk, new_chunk);
   set_load_percent(transaction, inode_id, index,
                    new_chunk != nullptr ? get_patch_load_percent(*new_chunk, options_) : 0);
@@ -182,6 +184,10 @@ void ChunkTable::replace_chunk(Transaction& transaction, InodeId inode_id, const
     transaction.erase(make_key(FileKey::kColocatedChunk, inode_id, index));
   if (!is_colocated(old_chunk) && is_colocated(new_chunk))
     transaction.put(make_key(FileKey::kColocatedChunk, inode_id, index), {});
+  if (is_displaced(old_chunk) && !is_displaced(new_chunk))
+    transaction.erase(make_displaced_chunk_key(inode_id, index));
+  if (!is_displaced(old_chunk) && is_displaced(new_chunk))
+    transaction.put(make_displaced_chunk_key(inode_id, index), {});
   if (index == 0) return;
 
   if (new_chunk != nullptr) {

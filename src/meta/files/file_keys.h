@@ -35,6 +35,13 @@ enum class FileKey : uint8_t {
   kParkedDeletions = 'Y',
 };
 
+// The index of the chunks with ChunkFlags::is_displaced. `components` are an inode id and a chunk index, or
+// none.
+template <typename... Components>
+std::string make_displaced_chunk_key(Components... components) {
+  return make_key(KeyPrefix::kExtended, ExtendedKey::kDisplacedChunk, components...);
+}
+
 // Calls visitor(key, value), until it returns false, for the keys with `prefix` from prefix + `first_suffix`
 // on. It passes each key without the prefix.
 template <typename Visitor>

@@ -8,6 +8,7 @@
 #include "meta/files/mirrors/transfer_runner.h"
 #include "meta/files/reclamation/space_reclaimer.h"
 #include "meta/files/reclamation/space_reporter.h"
+#include "meta/files/repair/blob_relocator.h"
 #include "meta/files/repair/colocation_scanner.h"
 #include "meta/files/repair/health_scanner.h"
 #include "meta/files/repair/maintenance_repairer.h"
@@ -39,6 +40,7 @@ class FileStore::Implementation {
   MaintenanceRepairer maintenance_repairer{*state, resyncer};
   FoldScanner fold_scanner{*state};
   ColocationScanner colocation_scanner{*state};
+  BlobRelocator blob_relocator{*state, resyncer};
   SpaceReporter space_reporter{state->shard.get_id(), state->totals, fold_scanner, state->connection};
   SpaceReclaimer space_reclaimer{*state, space_reporter};
   ContentService content_service{*state, pass_runner, scheduler, space_reporter};

@@ -1,6 +1,20 @@
 #include "meta/files/totals.h"
 
+#include <algorithm>
+
 namespace ridge {
+namespace {
+
+// Adds `sign` (1 or -1) times `demand`.
+void add_demand(std::vector<PoolDemand>& totals, const PoolDemand& demand, int sign) {
+  auto total = std::ranges::find(totals, demand.pool_id, &PoolDemand::pool_id);
+  if (total == totals.end()) total = totals.insert(total, {demand.pool_id});
+  total->byte_count += static_cast<uint64_t>(sign) * demand.byte_count;
+  total->domain_count = std::max(total->domain_count, demand.domain_count);
+  if (total->byte_count == 0) totals.erase(total);
+}
+
+}  // namespace
 
 FileCounts count_file(const InodeContents& contents, bool has_name) {
   const FileLayout& layout = contents.layout;
@@ -38,16 +52,29 @@ void FileTotals::add_counts(InodeId inode_id, const FileCounts& counts, ChunkInd
     add_file_counts(recount_->counts, counts);
 }
 
-void FileTotals::count_deferred_bytes(InodeId inode_id, const Chunk* old_chunk, const Chunk* new_chunk) {
-  const uint64_t old_bytes = old_chunk != nullptr ? old_chunk->flags.deferred_bytes : 0;
-  const uint64_t new_bytes = new_chunk != nullptr ? new_chunk->flags.deferred_bytes : 0;
-  if (new_bytes > 0) {
+void FileTotals::count_chunk_flags(InodeId inode_id, const Chunk* old_chunk, const Chunk* new_chunk) {
+  const ChunkFlags no_flags;
+  const ChunkFlags& old_flags = old_chunk != nullptr ? old_chunk->flags : no_flags;
+  const ChunkFlags& new_flags = new_chunk != nullptr ? new_chunk->flags : no_flags;
+  if (new_flags.deferred_bytes > 0) {
     modify().deferred_domain_count = std::max(
-        new_chunk->flags.domain_count, record_.counts.deferred_bytes > 0 ? record_.deferred_domain_count : 0);
+        new_flags.domain_count, record_.counts.deferred_bytes > 0 ? record_.deferred_domain_count : 0);
   }
-  if (new_bytes != old_bytes)
-    add_counts(inode_id, {.deferred_bytes = new_bytes - old_bytes},
-               (new_chunk != nullptr ? new_chunk : old_chunk)->index);
+  for (const PoolDemand& demand : new_flags.pool_demands) add_demand(modify().pool_demands, demand, 1);
+  for (const PoolDemand& demand : old_flags.pool_demands) add_demand(modify().pool_demands, demand, -1);
+  const FileCounts change{
+      .deferred_bytes = uint64_t{new_flags.deferred_bytes} - old_flags.deferred_bytes,
+      .displaced_chunk_count = uint64_t{new_flags.is_displaced} - uint64_t{old_flags.is_displaced}};
+  if (change != FileCounts())
+    add_counts(inode_id, change, (new_chunk != nullptr ? new_chunk : old_chunk)->index);
+}
+
+std::vector<PoolDemand> FileTotals::list_pool_demands() const {
+  std::vector<PoolDemand> demands = record_.pool_demands;
+  uint64_t default_bytes = record_.counts.deferred_bytes;
+  for (const PoolDemand& demand : demands) default_bytes -= demand.byte_count;
+  if (default_bytes > 0) demands.push_back({kDefaultPool, default_bytes, record_.deferred_domain_count});
+  return demands;
 }
 
 void FileTotals::depend_on_counts(Leadership& leadership, Transaction& transaction) const {

@@ -33,6 +33,8 @@ class FileTotals {
     // clients still cache. Their next layout_version and data_generation are at least `minimum_version`.
     uint64_t first_new_inode_sequence = 0;
     uint64_t minimum_version = 0;
+    // The parts of `counts.deferred_bytes` outside of kDefaultPool, with domain counts like the one above.
+    std::vector<PoolDemand> pool_demands;
   };
 
   // A recount in progress. Changes of the files that it has passed are applied to it, so that it can be
@@ -54,7 +56,9 @@ class FileTotals {
   }
   void add_counts(InodeId inode_id, const FileCounts& counts, ChunkIndex chunk_index = 0);
   // Counts a change of a chunk's flags. Null stands for no chunk.
-  void count_deferred_bytes(InodeId inode_id, const Chunk* old_chunk, const Chunk* new_chunk);
+  void count_chunk_flags(InodeId inode_id, const Chunk* old_chunk, const Chunk* new_chunk);
+  // Returns `counts.deferred_bytes` for each pool that has some.
+  std::vector<PoolDemand> list_pool_demands() const;
   // Makes the present transaction wait until the counters are committed.
   void depend_on_counts(Leadership& leadership, Transaction& transaction) const;
 

@@ -1,4 +1,5 @@
 #include "cluster/map_changes.h"
+#include "layout/pools.h"
 #include "meta/audit_scope.h"
 #include "meta/leases/range_lease_service.h"
 #include "meta/namespace/entries.h"
@@ -30,7 +31,7 @@ Status validate_request(const Namespace& services, const CreateRequest& request)
                       "a symbolic link, and nothing else, has a target, which is not empty and has no NUL");
   }
   if (!request.policy) return {};
-  return validate_policy(*request.policy, count_usable_domains(services.shard.get_map()));
+  return check_policy_placement(*request.policy, services.shard.get_map());
 }
 
 Inode make_inode(InodeId inode_id, FileType type, WallTime now) {

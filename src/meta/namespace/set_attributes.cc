@@ -1,4 +1,5 @@
 #include "base/simulation_hooks.h"
+#include "layout/pools.h"
 #include "meta/audit_scope.h"
 #include "meta/intent_locks.h"
 #include "meta/leases/range_lease_service.h"
@@ -16,6 +17,7 @@ Policy merge_policy(const AttributeChange& change, const Policy& current_policy)
   if (RIDGE_IS_BUG_PLANTED("policy-change-not-merged")) return *change.policy;
   Policy policy = change.should_keep_mirrors ? current_policy : *change.policy;
   policy.sync_mode = change.should_keep_sync_mode ? current_policy.sync_mode : change.policy->sync_mode;
+  policy.pool_ids = (change.should_keep_pools ? current_policy : *change.policy).pool_ids;
   return policy;
 }
 
@@ -48,7 +50,7 @@ Result<Inode> load_changed_inode(Namespace& services, RequestContext& context,
   }
   if (request.change.policy) {
     if (inode.directory) request.change.policy = merge_policy(request.change, inode.directory->policy);
-    RIDGE_TRY(validate_policy(*request.change.policy, count_usable_domains(services.shard.get_map())));
+    RIDGE_TRY(check_policy_placement(*request.change.policy, services.shard.get_map()));
   }
   RIDGE_TRY(check_open(services, context, inode, request.open));
   const Permissions old_permissions = get_permissions(inode);

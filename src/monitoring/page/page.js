@@ -104,6 +104,8 @@ function showStatus(status) {
     ["Lost files", formatFileCount(status.lost_file_count), `unavailable: ${formatFileCount(status.unavailable_file_count)}`],
     ["Metadata nodes down", status.down_meta_nodes.length, status.down_meta_nodes.join(", ")],
     ["Stored", formatSize(status.stored_bytes), `${formatSize(status.available_bytes)} available`],
+    ...(status.pools.length > 1 ? status.pools : []).map((pool) =>
+      [`Pool ${pool.name}`, formatSize(pool.stored_bytes), `${formatSize(pool.available_bytes)} available`]),
   ];
   const list = clearElement("figures");
   for (const [label, ...values] of figures) {
@@ -159,7 +161,8 @@ function showServers(servers, holderNames) {
     cell.textContent = STATE_SYMBOLS[state];
     cell.className = holderNames.has(server.name) ? `${state} holder` : state;
     cell.ariaLabel = cell.title = `${server.name} in ${server.failure_domain}: ${state}, ` +
-      `${formatSize(server.stored_bytes)} of ${formatSize(server.capacity_bytes)}, ${formatCount(server.blob_count)} blobs`;
+      `${formatSize(server.stored_bytes)} of ${formatSize(server.capacity_bytes)}, ${formatCount(server.blob_count)} blobs, ` +
+      `pool ${server.pool}, placement group ${server.placement_group}`;
     cell.style.setProperty("--fill", `${(100 * server.stored_bytes) / (server.capacity_bytes || 1)}%`);
     cell.onfocus = cell.onmouseenter = () => showServerDetails(server.name, cell.title);
     if (server.name === selectedName) showServerDetails(server.name, cell.title);
@@ -185,12 +188,12 @@ async function showLayout(path) {
     `${protection}, fault tolerance ${layout.fault_tolerance}. Its servers are outlined above.`;
   const table = clearElement("mirrors");
   const header = addChild(table, "tr");
-  for (const label of ["Mirror", "Kind", "State", "Generation", "Servers"]) addChild(header, "th", label);
+  for (const label of ["Mirror", "Kind", "State", "Generation", "Servers", "Pool"]) addChild(header, "th", label);
   for (const mirror of layout.mirrors) {
     const kind = mirror.kind === "data" ? "data" : `parity ${mirror.k}+${mirror.p} of ${mirror.source_mirror_id}`;
     const state = [mirror.state, ...mirror.flags, ...(mirror.degraded ? ["degraded"] : [])].join(", ");
     const row = addChild(table, "tr");
-    for (const value of [mirror.id, kind, state, mirror.generation, mirror.servers.join(" ")]) addChild(row, "td", value);
+    for (const value of [mirror.id, kind, state, mirror.generation, mirror.servers.join(" "), mirror.pool]) addChild(row, "td", value);
   }
   return layout.mirrors.flatMap((mirror) => mirror.servers);
 }

@@ -1,5 +1,6 @@
 // Runs a burst and a repair on simulated disks with capped bandwidth, and prints how the placement of the
-// blobs affects them. Times are virtual, and computation takes none. See docs/scaling.md.
+// blobs affects them and the chance of a loss. Times are virtual, and computation takes none. See
+// docs/scaling.md.
 
 #include <CLI/CLI.hpp>
 #include <map>
@@ -15,6 +16,7 @@ namespace ridge {
 namespace {
 
 constexpr const char* kLostServerName = "storage-0";
+constexpr uint32_t kTrialCount = 20'000;
 
 struct Options {
   uint32_t server_count = 64;
@@ -25,6 +27,11 @@ struct Options {
   uint64_t link_mib_per_second = 0;
   uint64_t resync_buffer_mib = WriteShapeOptions().resync_buffer_bytes / kMiB;
   WriteSetOptions write_set;
+  uint32_t group_size = 0;
+  uint32_t parity_count = 2;
+  uint32_t servers_per_domain = 1;
+  uint64_t file_kib = 3662;
+  uint32_t added_server_count = 0;
   bool has_small_files = false;
   bool is_mirrored = false;
   uint64_t seed = 1;
@@ -36,7 +43,10 @@ class PlacementRun {
       : options_(options),
         cluster_(simulator, {.meta_count = 1,
                              .storage_count = options.server_count,
+                             .servers_per_domain = options.servers_per_domain,
                              .shard_count = 16,
+                             .meta = {.root = {.placement_group_size = options.group_size},
+                                      .files = {.rebalance_interval = 0s}},
                              .target = {.capacity_bytes = 32 * kGiB, .cache_bytes = 256 * kMiB}}) {}
 
   Task<Status> run() {
@@ -56,7 +66,9 @@ class PlacementRun {
     }
     RIDGE_CO_TRY(co_await measure_burst());
     RIDGE_CO_TRY(co_await measure_layouts());
-    co_return co_await measure_repair();
+    RIDGE_CO_TRY(co_await measure_repair());
+    if (options_.added_server_count > 0) RIDGE_CO_TRY(co_await measure_changes());
+    co_return {};
   }
 
  private:
@@ -72,19 +84,20 @@ class PlacementRun {
   }
 
   Task<> write_files(Writer& writer, std::string directory_name) {
-    CO_ASSERT_ASSIGN(
-        const auto directory,
-        co_await writer.client->get_namespace().create(
-            {.directory_id = kRootInode,
-             .name = directory_name,
-             .type = FileType::kDirectory,
-             .mode = 0777,
-             .policy = options_.is_mirrored ? Policy{.data_mirror_count = 2} : Policy{.geometry = {8, 2}}}));
+    CO_ASSERT_ASSIGN(const auto directory,
+                     co_await writer.client->get_namespace().create(
+                         {.directory_id = kRootInode,
+                          .name = directory_name,
+                          .type = FileType::kDirectory,
+                          .mode = 0777,
+                          .policy = options_.is_mirrored ? Policy{.data_mirror_count = 2}
+                                                         : Policy{.geometry = {8, options_.parity_count}}}));
     const uint64_t stored_bytes = options_.stored_mib * kMiB * options_.server_count / options_.client_count;
-    const uint64_t mean_size = options_.has_small_files ? 32 * kKiB : 3'750'000;
+    const uint64_t mean_size = options_.has_small_files ? 32 * kKiB : options_.file_kib * kKiB;
     Semaphore window(options_.window_mib * kMiB);
     TaskGroup puts;
-    for (uint64_t remaining_bytes = options_.is_mirrored ? stored_bytes / 2 : stored_bytes * 8 / 10;
+    for (uint64_t remaining_bytes = options_.is_mirrored ? stored_bytes / 2
+                                                         : stored_bytes * 8 / (8 + options_.parity_count);
          remaining_bytes > 0;) {
       const uint64_t size =
           std::min(remaining_bytes, mean_size / 2 + get_runtime().get_random()() % mean_size);
@@ -112,17 +125,6 @@ class PlacementRun {
     co_return {};
   }
 
-  // Adds the sets of servers whose loss makes a file on `names` unreadable.
-  void add_fatal_sets(const std::vector<std::string>& names) {
-    if (options_.is_mirrored) fatal_sets_.insert(names.front() + names.back());
-    for (size_t first = 0; first < names.size(); ++first) {
-      for (size_t second = 0; second < first; ++second) {
-        for (size_t third = 0; third < second; ++third)
-          fatal_sets_.insert(names[first] + names[second] + names[third]);
-      }
-    }
-  }
-
   void add_repair_sources(const std::set<std::string>& names, uint64_t file_size) {
     repair_read_bytes_ += file_size;
     for (const std::string& name : names) {
@@ -140,17 +142,13 @@ class PlacementRun {
         std::set<std::string> names;
         for (const MirrorReport& mirror : report.mirrors)
           names.insert(mirror.server_names.begin(), mirror.server_names.end());
-        add_fatal_sets({names.begin(), names.end()});
         if (names.contains(kLostServerName)) add_repair_sources(names, report.layout.size);
         writer_servers.merge(names);
       }
       pair_count += writer_servers.size();
     }
-    const double count = options_.server_count;
-    const double set_count = count * (count - 1) / 2 * (options_.is_mirrored ? 1 : (count - 2) / 3);
-    fmt::print(", {} servers for a client, {:.0f}% fatal sets", pair_count / writers_.size(),
-               100 * static_cast<double>(fatal_sets_.size()) / set_count);
-    co_return {};
+    fmt::print(", {} servers for a client\n", pair_count / writers_.size());
+    co_return co_await measure_exposure("the burst");
   }
 
   Task<Status> measure_repair() {
@@ -163,10 +161,71 @@ class PlacementRun {
     uint64_t max_source_bytes = 0;
     for (const auto& [name, byte_count] : source_bytes_)
       max_source_bytes = std::max(max_source_bytes, byte_count);
-    fmt::print(", repair {:.1f} s, its reads if evenly spread {:.1f} s, all sources on one server {:.1f} s\n",
+    fmt::print("repair {:.1f} s, its reads if evenly spread {:.1f} s, all sources on one server {:.1f} s\n",
                to_seconds(get_time() - start_time),
                static_cast<double>(repair_read_bytes_) / (options_.server_count - 1) / bytes_per_second,
                static_cast<double>(max_source_bytes) / bytes_per_second);
+    co_return co_await measure_exposure("repair");
+  }
+
+  Task<Status> measure_changes() {
+    ClusterConnection& connection = cluster_.get_connection();
+    RIDGE_CO_TRY(
+        co_await send_operator_command(connection, ChangeServerRequest{"storage-1", ServerAction::kDrain}));
+    RIDGE_CO_TRY(co_await wait_for_repair(connection));
+    RIDGE_CO_TRY(co_await measure_exposure("drain"));
+    for (uint32_t index = 0; index < options_.added_server_count; ++index)
+      cluster_.start_node(fmt::format("storage-{}", options_.server_count + index));
+    RIDGE_CO_TRY(co_await cluster_.wait_until_ready());
+    RIDGE_CO_ASSIGN(const RebalanceResult result, co_await rebalance_targets(connection));
+    co_await sleep_for(60s);
+    RIDGE_CO_ASSIGN(const RebalanceResult rest, co_await rebalance_targets(connection, {.is_dry_run = true}));
+    fmt::print("rebalancing moved {} MiB for an excess of {} MiB, and left {} MiB\n",
+               result.moved_bytes / kMiB, result.excess_bytes / kMiB, rest.excess_bytes / kMiB);
+    co_return co_await measure_exposure("rebalancing");
+  }
+
+  // Counts the random losses of 3 and of 6 servers that destroy some file, by the files' layouts.
+  Task<Status> measure_exposure(std::string_view phase) {
+    FileAdmin admin(writers_.front().client->get_shard_caller(), {});
+    std::map<std::string, std::vector<uint32_t>> file_indexes_by_server;
+    uint32_t file_count = 0;
+    for (const Writer& writer : writers_) {
+      for (const InodeId inode_id : writer.inode_ids) {
+        RIDGE_CO_ASSIGN(const LayoutReport report, co_await admin.describe_layout(inode_id));
+        for (const MirrorReport& mirror : report.mirrors) {
+          for (const std::string& name : mirror.server_names)
+            file_indexes_by_server[name].push_back(file_count);
+        }
+        ++file_count;
+      }
+    }
+    std::vector<const std::vector<uint32_t>*> servers;
+    servers.reserve(file_indexes_by_server.size());
+    for (const auto& [name, file_indexes] : file_indexes_by_server) servers.push_back(&file_indexes);
+    const auto get_loss_percent = [&](size_t loss_count) {
+      uint32_t fatal_count = 0;
+      for (uint32_t trial = 0; trial < kTrialCount; ++trial) {
+        std::vector<uint32_t> file_indexes;
+        for (size_t index = 0; index < loss_count; ++index) {
+          std::swap(servers[index], servers[index + get_random_index(servers.size() - index)]);
+          const auto middle =
+              file_indexes.insert(file_indexes.end(), servers[index]->begin(), servers[index]->end());
+          std::ranges::inplace_merge(file_indexes, middle);
+        }
+        const size_t tolerance = options_.is_mirrored ? 1 : options_.parity_count;
+        bool is_fatal = false;
+        for (size_t index = tolerance; index < file_indexes.size(); ++index)
+          is_fatal |= file_indexes[index] == file_indexes[index - tolerance];
+        fatal_count += is_fatal;
+      }
+      return 100.0 * fatal_count / kTrialCount;
+    };
+    RIDGE_CO_ASSIGN(const ShardStatus status, co_await get_file_status(cluster_.get_connection()));
+    fmt::print(
+        "after {}: of the losses of 3 and 6 servers, {:.2f}% and {:.2f}% lose one of {} files; {} displaced "
+        "chunks\n",
+        phase, get_loss_percent(3), get_loss_percent(6), file_count, status.counts.displaced_chunk_count);
     co_return {};
   }
 
@@ -174,7 +233,6 @@ class PlacementRun {
   SimulatedCluster cluster_;
   Bytes contents_ = Bytes::take_string(std::string(kChunkSize, 'x'));
   std::vector<Writer> writers_;
-  std::set<std::string> fatal_sets_;
   uint64_t repair_read_bytes_ = 0;
   std::map<std::string, uint64_t> source_bytes_;  // By server, of the files that the repair rebuilds.
 };
@@ -201,6 +259,14 @@ int main(int argc, char** argv) {
   command.add_option("--resync-buffer", options.resync_buffer_mib, "MiB for each writer's copies and parity");
   command.add_option("--write-set-width", options.write_set.width, "Targets in each write set, or 0");
   command.add_flag("--fixed-write-set", options.write_set.is_fixed, "Write sets do not drift");
+  command.add_option("--group-size", options.group_size, "Servers in a placement group, or 0");
+  command.add_option("--parity", options.parity_count, "Parity units for 8 data units")
+      ->check(CLI::Range(1, 4));
+  command.add_option("--rack-size", options.servers_per_domain, "Servers in a failure domain")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--file-size", options.file_kib, "Mean KiB of a file")->check(CLI::Range(1, 5000));
+  command.add_option("--add", options.added_server_count,
+                     "Then drains a server, adds this many, and rebalances");
   command.add_flag("--small", options.has_small_files,
                    "Files of 32 KiB with 2 mirrors, instead of 3.75 MB with 8+2");
   command.add_flag("--mirrored", options.is_mirrored, "2 mirrors for large files too");

@@ -29,6 +29,7 @@ add_test(NAME simulation_maintenance COMMAND ${simulate} --jobs 1 --seed-count 3
 add_test(NAME simulation_page_cache
          COMMAND ${simulate} --jobs 1 --seed-count 100 --fault isolate-leader --page-cache-only)
 add_test(NAME simulation_override COMMAND ${simulate} --jobs 1 --seed-count 100 --override)
+add_test(NAME simulation_placement COMMAND ${simulate} --jobs 1 --seed-count 20 --placement)
 add_test(NAME simulation_power_cut COMMAND ${simulate} --jobs 1 --seed-count 60 --power-cut)
 add_test(NAME simulation_upgrade COMMAND ${simulate} --jobs 1 --seed-count 20 --upgrade)
 add_test(NAME simulation_mounts COMMAND ${simulate} --jobs 1 --seed-count 100 --mounts)
@@ -171,6 +172,13 @@ ridge_add_planted_bug_test(witnesses-confirm-old-disk "stale read after a power 
 ridge_add_planted_bug_test(witnesses-ignore-override "stale read after a power cut" --power-cut)
 ridge_add_planted_bug_test(target-index-omits-group "hidden loss|no convergence|target index")
 ridge_add_planted_bug_test(writer-resync-ignores-later-writes "stale read|two versions|wrong mirror")
+
+# Pools and placement groups.
+ridge_add_planted_bug_test(rebalance-divides-stripes "divided stripe after rebalancing" --placement)
+ridge_add_planted_bug_test(regrouping-not-rechecked "divided stripe in a new group" --placement)
+ridge_add_planted_bug_test(repair-ignores-placement-group "divided stripe after (writes|repair)" --placement)
+ridge_add_planted_bug_test(split-forgets-pool "wrong pool of a mirror" --placement)
+ridge_add_planted_bug_test(writes-overflow-pool "overflow of a full pool" --placement)
 
 # Past bugs of the mount.
 ridge_add_planted_bug_test(cached-directory-not-validated "stale path" --mounts)

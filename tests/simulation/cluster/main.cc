@@ -21,6 +21,7 @@
 #include "simulation/cluster/maintenance_check.h"
 #include "simulation/cluster/mount_workload.h"
 #include "simulation/cluster/override_check.h"
+#include "simulation/cluster/placement_check.h"
 #include "simulation/cluster/power_cut_check.h"
 #include "simulation/cluster/upgrade_check.h"
 #include "simulation/cluster/user_redundancy_check.h"
@@ -141,6 +142,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   bool should_check_maintenance = false;
   bool is_page_cache_only = false;
   bool should_check_override = false;
+  bool should_check_placement = false;
   bool should_check_power_cut = false;
   bool should_check_upgrade = false;
   bool should_run_mounts = false;
@@ -152,6 +154,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   parser.add_flag("--maintenance", should_check_maintenance, "Runs only the check of a rack's maintenance");
   parser.add_flag("--page-cache-only", is_page_cache_only, "Runs only that workload, with 1 s leases");
   parser.add_flag("--override", should_check_override, "Runs only the check of overridden shards");
+  parser.add_flag("--placement", should_check_placement, "Runs only the check of pools and placement groups");
   parser.add_flag("--power-cut", should_check_power_cut, "Runs only the check of a power cut");
   parser.add_flag("--upgrade", should_check_upgrade, "Runs only the check of a rolling upgrade");
   parser.add_flag("--mounts", should_run_mounts,
@@ -169,6 +172,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
           if (should_check_maintenance) return ridge::check_maintenance(simulator);
           if (should_run_mounts) return ridge::run_mount_scenario(simulator, required_fault_name);
           if (should_check_override) return ridge::check_override(simulator);
+          if (should_check_placement) return ridge::check_pools_and_groups(simulator);
           if (should_check_power_cut) return ridge::check_power_cut(simulator);
           if (should_check_upgrade) return ridge::check_upgrade(simulator);
           return ridge::run_scenario(simulator, required_fault_name, is_page_cache_only);

@@ -47,6 +47,8 @@ SimulatedClusterOptions draw_cluster_options() {
     cluster.servers_per_domain = 2;
     cluster.storage_count = draw_value({6, 8});
   }
+  // Groups this small divide most stripes, so relocation meets every other operation.
+  if (draw_boolean(0.2)) cluster.meta.root.placement_group_size = draw_value({2, 3});
   cluster.target.cache_bytes = draw_value({uint64_t{0}, 16 * kMiB});
   return cluster;
 }

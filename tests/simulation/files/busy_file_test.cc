@@ -60,7 +60,7 @@ class BusyFile : public FileCluster {
 
 SIMULATION_TEST_F(BusyFile, RestoreGoesBackOnlyAFewSeconds) {
   co_await start_cluster({.storage_count = 6});
-  for (const Policy policy : {kTwoMirrors, kParityPolicy}) {
+  for (const Policy& policy : {kTwoMirrors, kParityPolicy}) {
     const TestFile file = co_await put_file("file", 0, policy);
     co_await set_paused(false);
     is_stopping = false;

@@ -128,7 +128,7 @@ SIMULATION_TEST_F(ImmediateSync, SaveIsNotDividedAfterTheFileGainsMirrors) {
 
 SIMULATION_TEST_F(ImmediateSync, NoChangeLowersTheFaultTolerance) {
   co_await start_cluster({.storage_count = 7});
-  for (const Policy policy : {kImmediateMirrors, kImmediateParity}) {
+  for (const Policy& policy : {kImmediateMirrors, kImmediateParity}) {
     TestFile file = co_await put_file("file", 120'000, policy);
     TaskGroup writer;
     writer.spawn(change_file(file));

@@ -90,7 +90,7 @@ SIMULATION_TEST_F(LayeredCopy, SmallOverwritesCostAFewTimesTheirBytes) {
   constexpr uint64_t kFileSize = 2 * kMiB;
   constexpr uint64_t kWriteSize = 4 * kKiB;
   constexpr uint64_t kWriteCount = 450;
-  for (const Policy policy : {kTwoMirrors, kWideParity}) {
+  for (const Policy& policy : {kTwoMirrors, kWideParity}) {
     TestFile file = co_await put_protected_file("file", kFileSize, policy);
     const uint64_t initial_bytes = co_await finish_resync();
     for (uint64_t index = 0; index < kWriteCount; ++index) {

@@ -205,7 +205,7 @@ SIMULATION_TEST_F(SaveCheckTest, ImmediateSyncProtectsTheWritesOfAnotherHandle) 
 SIMULATION_TEST_F(SaveCheckTest, CloseSendsNoRequestAfterItsOwnCommit) {
   constexpr Duration kDelay = 50ms;
   co_await create_file(kTwoMirrors);
-  for (const Policy policy : {kTwoMirrors, kImmediateMirrors}) {
+  for (const Policy& policy : {kTwoMirrors, kImmediateMirrors}) {
     file = co_await put_file(fmt::format("file-{}", to_integer(policy.sync_mode)), 1000, policy);
     OpenFile handle = co_await open_and_write(1000);
     const TimePoint start_time = get_time();

@@ -215,6 +215,7 @@ TEST(Policy, DefaultsFollowTheDomainCountAndCanBePlaced) {
   EXPECT_EQ(get_default_policy(6), Policy{.data_mirror_count = 2});
   EXPECT_EQ(get_default_policy(10), (Policy{.geometry = {4, 2}}));
   EXPECT_EQ(get_default_policy(11), (Policy{.geometry = {8, 2}}));
+  EXPECT_EQ(get_default_policy(100), (Policy{.geometry = {8, 3}}));
   EXPECT_TRUE(validate_policy({.geometry = {8, 2}}, 9).has_error_code(ErrorCode::kRefused));
   // On 3 domains, two such mirrors can leave both data units of the third only the same domain.
   EXPECT_TRUE(

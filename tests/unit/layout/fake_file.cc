@@ -50,7 +50,7 @@ bool FakeDisks::place_units(ChunkPlacement& placement, MirrorId mirror_id, Layer
   for (size_t index = 0; targets && index < slots.size(); ++index) {
     auto& blob = const_cast<BlobRef&>(get_unit(layer, first_index + index));
     blob = {(*targets)[index]->id, allocate_blob_id(), blob.checksum};
-    placement.add_unit(slots[index], (*targets)[index]->domain_id);
+    placement.add_unit(slots[index], *(*targets)[index]);
   }
   return targets.has_value();
 }

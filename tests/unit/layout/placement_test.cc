@@ -76,8 +76,8 @@ TEST(Placement, PrefersTheDomainsOfOtherLayersToThoseOfTheSameBytes) {
   const std::vector<TargetInfo> targets = {{.id = TargetId{1}, .domain_id = DomainId{1}},
                                            {.id = TargetId{2}, .domain_id = DomainId{2}}};
   ChunkPlacement placement;
-  placement.add_unit({MirrorId{1}, 2, {{0, 10}}}, DomainId{1});
-  placement.add_unit({MirrorId{1}, 1, {{20, 30}}}, DomainId{2});
+  placement.add_unit({MirrorId{1}, 2, {{0, 10}}}, {.domain_id = DomainId{1}});
+  placement.add_unit({MirrorId{1}, 1, {{20, 30}}}, {.domain_id = DomainId{2}});
   const UnitSlot slot{MirrorId{2}, 2, {{10, 20}}};
   const auto matches = placement.match_targets({&slot, 1}, {&targets.front(), &targets.back()});
   ASSERT_TRUE(matches.has_value());

@@ -56,6 +56,19 @@ TEST_F(HealthDetectorTest, BusyDiskIsNotComparedWithIdleOnes) {
   EXPECT_THAT(run_rounds(100, kSlowDisk, kIdle), IsEmpty());
 }
 
+TEST_F(HealthDetectorTest, TargetsAreComparedWithinTheirPool) {
+  // Targets 1 to 5 are rotating disks, of which the first is slow.
+  for (int round = 0; round < 20; ++round) {
+    for (uint32_t id = 1; id <= kTargetCount; ++id) {
+      const HealthSample sample = id > 5 ? kFastDisk : HealthSample{1ms, id == 1 ? 5s : 400ms, true};
+      detector.add_sample(TargetId{id}, TargetHealth::kHealthy, sample, PoolId{id <= 5});
+    }
+    detector.finish_round();
+  }
+  EXPECT_EQ(detector.get_verdict(TargetId{1}).health, TargetHealth::kSlow);
+  EXPECT_EQ(detector.get_verdict(TargetId{2}).health, TargetHealth::kHealthy);
+}
+
 TEST_F(HealthDetectorTest, SaturationIsNotSlowness) {
   std::mt19937 random(1);
   // Bursts start and end abruptly. Half of the targets are idle at any time, but target 1 never is.

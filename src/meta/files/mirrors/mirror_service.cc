@@ -103,12 +103,13 @@ Status apply_change(LayoutEditor& editor, const FileLayout& layout, const Mirror
   }
   const auto data_mirror_count =
       static_cast<uint32_t>(std::ranges::count(layout.mirrors, MirrorKind::kData, &Mirror::kind));
+  const PoolId pool_id = change.pool_id.value_or(layout.mirrors.front().pool_id);
   switch (change.action) {
     case MirrorAction::kAddDataMirrors:
-      return editor.add_data_mirrors(change.count, change.geometry);
+      return editor.add_data_mirrors(change.count, change.geometry, pool_id);
     case MirrorAction::kExtendToTotal:
       return editor.add_data_mirrors(change.count - std::min(change.count, data_mirror_count),
-                                     change.geometry);
+                                     change.geometry, pool_id);
     case MirrorAction::kAddParity:
       return editor.add_parity_mirror(change.mirror_id, change.geometry);
     case MirrorAction::kSetFlags:

@@ -24,8 +24,7 @@ ShardSpace SpaceReporter::measure_space() {
   const uint64_t pending_count = counts.pending_deletion_count + counts.reclaiming_file_count;
   if (std::exchange(pending_deletion_count_, pending_count) != pending_count)
     deletion_progress_time_ = get_time();
-  return {.deferred_bytes = counts.deferred_bytes,
-          .domain_count = counts.deferred_bytes > 0 ? totals_.get().deferred_domain_count : 0,
+  return {.demands = totals_.list_pool_demands(),
           .is_deleting = get_time() < release_deadline_ ||
                          (pending_count > 0 && get_time() < deletion_progress_time_ + kDeletionStallTimeout),
           .is_resyncing = counts.exposed_queue_length + counts.redundant_queue_length > 0 ||

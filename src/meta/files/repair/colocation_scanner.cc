@@ -15,11 +15,11 @@ ColocationScanner::ColocationScanner(FileState& state) : state_(state) {
 
 Task<> ColocationScanner::watch_map() {
   // The first map of a term requests a scan, because the previous leader may not have finished one.
-  for (absl::btree_set<DomainId> old_domain_ids;;
+  for (absl::btree_set<std::pair<PoolId, DomainId>> old_domain_ids;;
        co_await state_.connection.wait_for_map_change(state_.shard.get_map().epoch)) {
-    absl::btree_set<DomainId> domain_ids;
+    absl::btree_set<std::pair<PoolId, DomainId>> domain_ids;
     for (const TargetInfo& target : state_.shard.get_map().targets) {
-      if (accepts_colocated_blobs(target)) domain_ids.insert(target.domain_id);
+      if (accepts_moved_blobs(target)) domain_ids.emplace(target.pool_id, target.domain_id);
     }
     is_scan_due_ |= !std::ranges::includes(old_domain_ids, domain_ids);
     old_domain_ids = std::move(domain_ids);

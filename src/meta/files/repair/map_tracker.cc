@@ -38,7 +38,11 @@ bool MapTracker::update_mark(TargetMark& mark, const TargetInfo& target) const {
   const bool is_failed = target.state == TargetState::kFailed;
   const bool may_have_lost_blobs =
       mark.reconcile_sequence != target.reconcile_sequence || (mark.is_failed && !is_failed);
-  const bool changes_flags = mark.is_failed != is_failed || mark.is_draining != target.is_draining;
+  const bool changes_flags = mark.is_failed != is_failed || mark.is_draining != target.is_draining ||
+                             ((mark.pool_id != target.pool_id || mark.group_id != target.group_id) &&
+                              !RIDGE_IS_BUG_PLANTED("regrouping-not-rechecked"));
+  mark.pool_id = target.pool_id;
+  mark.group_id = target.group_id;
   mark.is_failed = is_failed;
   mark.is_draining = target.is_draining;
   mark.reconcile_sequence = target.reconcile_sequence;
@@ -59,8 +63,12 @@ void MapTracker::adopt_map(Transaction& transaction) {
       is_changed |= update_mark(record_.marks[index], target);
     } else {
       // The shard has no committed blob on a target that it has never seen.
-      record_.marks.push_back({target.state == TargetState::kFailed, target.is_draining,
-                               target.reconcile_sequence, grants_.get_next_grant_id()});
+      record_.marks.push_back({.is_failed = target.state == TargetState::kFailed,
+                               .is_draining = target.is_draining,
+                               .reconcile_sequence = target.reconcile_sequence,
+                               .first_safe_grant_id = grants_.get_next_grant_id(),
+                               .pool_id = target.pool_id,
+                               .group_id = target.group_id});
     }
     TargetMark& mark = record_.marks[index];
     const bool refuses_blobs =

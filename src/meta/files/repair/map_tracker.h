@@ -79,6 +79,8 @@ class MapTracker {
     bool is_in_pass = false;
     bool is_verified_in_pass = false;
     bool refuses_blobs = false;  // Unlike the first two, a new leader's older map does not clear it.
+    PoolId pool_id{};            // It changes when a disk claims an id that a restore has reserved.
+    PlacementGroupId group_id{};
   };
 
   struct Record {

@@ -92,6 +92,9 @@ void ShardChecker::report_if_failed(InodeId inode_id, const Status& status) {
 void ShardChecker::count_chunk(Transaction& transaction, InodeId inode_id, const Chunk& chunk, Step& step) {
   step.chunk_key_count += chunk.index != 0;
   step.counts.deferred_bytes += chunk.flags.deferred_bytes;
+  step.counts.displaced_chunk_count += chunk.flags.is_displaced;
+  if (chunk.flags.is_displaced && !transaction.get(make_displaced_chunk_key(inode_id, chunk.index)))
+    report_violation("displaced chunk {} of inode {} is not in its index", chunk.index, inode_id);
   if (chunk.index != 0 && chunk.flags.needs_work()) step.chunks_with_work.emplace(inode_id, chunk.index);
   if (has_unsaved_layer(chunk))
     step.target_counts[get_chunk_group(inode_id, chunk.index)].add_blob(

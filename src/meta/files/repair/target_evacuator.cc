@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "layout/health.h"
 #include "layout/placement.h"
 
@@ -48,6 +49,44 @@ uint64_t plan_move(const ChunkSnapshot& snapshot, TargetId source_id, const Targ
   return domain_count > 0 ? byte_count : 0;
 }
 
+// The targets of one placement group of the source's pool.
+struct GroupTargets {
+  TargetsByDomain destinations;
+  std::vector<TargetId> excluded_target_ids;
+};
+
+// Makes `scope` move all of the chunk's blobs in the group of `source` to one of `groups`, so that no stripe
+// is divided. Returns their bytes, or zero if no group has as many unused domains as they occupy.
+uint64_t plan_group_move(const Chunk& chunk, const TargetInfo& source,
+                         const absl::btree_map<PlacementGroupId, GroupTargets>& groups, const ClusterMap& map,
+                         ResyncScope& scope) {
+  uint64_t byte_count = 0;
+  absl::btree_set<TargetId> target_ids;
+  absl::btree_set<DomainId> moving_domain_ids;
+  absl::btree_set<DomainId> staying_domain_ids;
+  for (const SizedBlob& sized : list_blobs(chunk)) {
+    const TargetInfo* target = map.find_target(sized.blob.target_id);
+    if (target == nullptr) continue;
+    const bool is_moving = MoveDestination{source.pool_id, source.group_id}.contains(*target);
+    (is_moving ? moving_domain_ids : staying_domain_ids).insert(target->domain_id);
+    if (!is_moving) continue;
+    byte_count += sized.size;
+    target_ids.insert(target->id);
+  }
+  std::vector<PlacementGroupId> group_ids;
+  for (const auto& [group_id, group] : groups) {
+    const auto is_unused = [&](const auto& entry) { return !staying_domain_ids.contains(entry.first); };
+    if (std::ranges::count_if(group.destinations, is_unused) >= std::ssize(moving_domain_ids))
+      group_ids.push_back(group_id);
+  }
+  if (group_ids.empty() || !target_ids.contains(source.id) || chunk.flags.needs_work()) return 0;
+  RIDGE_RECORD_BRANCH("stripe moved to another placement group");
+  if (!RIDGE_IS_BUG_PLANTED("rebalance-divides-stripes"))
+    scope.evacuated_target_ids.assign(target_ids.begin(), target_ids.end());
+  scope.destination->group_id = group_ids[get_random_index(group_ids.size())];
+  return byte_count;
+}
+
 }  // namespace
 
 Task<> TargetEvacuator::move_chunk(ChunkAssignment task, uint64_t byte_count, Progress& progress) {
@@ -69,12 +108,20 @@ Task<Result<EvacuateTargetReply>> TargetEvacuator::evacuate_target(const Identit
   }
   RIDGE_CO_TRY(co_await state_.adopt_map(request.map_epoch));
   const TargetSet excluded_target_ids(request.excluded_target_ids.begin(), request.excluded_target_ids.end());
-  TargetsByDomain destinations;
+  if (state_.shard.get_map().find_target(request.target_id) == nullptr) co_return EvacuateTargetReply();
+  const TargetInfo source = *state_.shard.get_map().find_target(request.target_id);
+  absl::btree_map<PlacementGroupId, GroupTargets> groups;
   for (const TargetInfo& target : state_.shard.get_map().targets) {
-    if (is_target_writable(target) && !excluded_target_ids.contains(target.id))
-      destinations[target.domain_id].push_back(target.id);
+    if (target.pool_id != source.pool_id) continue;
+    if (excluded_target_ids.contains(target.id))
+      groups[target.group_id].excluded_target_ids.push_back(target.id);
+    else if (is_target_writable(target))
+      groups[target.group_id].destinations[target.domain_id].push_back(target.id);
   }
-  const ResyncScope scope{.is_repair_only = true, .evacuated_target_ids = {request.target_id}};
+  const TargetsByDomain destinations = groups[source.group_id].destinations;
+  const ResyncScope scope{.is_repair_only = true,
+                          .evacuated_target_ids = {request.target_id},
+                          .destination = MoveDestination{source.pool_id, source.group_id}};
   EvacuateTargetReply reply{.next_cursor = request.cursor};
   const std::vector<FileChunks> files = state_.scan_target_chunks(*BackgroundTransaction(state_.leadership),
                                                                   {request.target_id}, reply.next_cursor);
@@ -100,9 +147,13 @@ Task<Result<EvacuateTargetReply>> TargetEvacuator::evacuate_target(const Identit
         return blob.target_id == request.target_id && state_.is_blob_retained(blob.blob_id);
       };
       if (has_blob(snapshot->chunk, keeps_space)) continue;
-      ChunkAssignment task{file.inode.id, chunk.index, scope, false, request.excluded_target_ids};
-      const uint64_t byte_count = plan_move(*snapshot, request.target_id, destinations,
-                                            state_.shard.get_map(), task.excluded_target_ids);
+      ChunkAssignment task{file.inode.id, chunk.index, scope};
+      const ClusterMap& map = state_.shard.get_map();
+      const uint64_t byte_count =
+          destinations.empty() ? plan_group_move(snapshot->chunk, source, groups, map, task.scope)
+                               : plan_move(*snapshot, source.id, destinations, map, task.excluded_target_ids);
+      std::ranges::copy(groups.at(*task.scope.destination->group_id).excluded_target_ids,
+                        std::back_inserter(task.excluded_target_ids));
       if (progress.moved_bytes + progress.moving_bytes + byte_count > request.max_bytes) {
         has_reached_limit = true;
       } else if (byte_count > 0) {

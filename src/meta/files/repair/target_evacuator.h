@@ -4,7 +4,8 @@
 
 namespace ridge {
 
-// The shard's part of rebalancing: moves blobs of its files off one target.
+// The shard's part of rebalancing: moves blobs of its files off one target. They stay in its
+// placement group. If the request excludes all of that group, whole stripes move to another of its pool.
 class TargetEvacuator {
  public:
   TargetEvacuator(FileState& state, ChunkResyncer& resyncer) : state_(state), resyncer_(resyncer) {}

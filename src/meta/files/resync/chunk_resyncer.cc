@@ -237,7 +237,7 @@ ChunkResyncer::Attempt ChunkResyncer::commit_result(const ChunkAssignment& task,
   QueueUpdate update;
   // A move finds no lost bytes, so it does not return their file to the backlog.
   if (const std::optional<QueueEntry>& entry = inode->contents.queue_entry;
-      !task.scope.evacuated_target_ids.empty() && entry && entry->section == QueueSection::kLost) {
+      task.scope.is_move() && entry && entry->section == QueueSection::kLost) {
     update.parked_section = QueueSection::kLost;
   }
   edit.finish_and_store(update);
@@ -277,7 +277,8 @@ Task<ChunkResyncer::Attempt> ChunkResyncer::run_plan(const ChunkAssignment& task
                              .chunk = std::move(snapshot.chunk),
                              .plan = std::move(plan),
                              .excluded_target_ids = task.excluded_target_ids,
-                             .suspect_target_ids = workers_.list_suspect_targets()};
+                             .suspect_target_ids = workers_.list_suspect_targets(),
+                             .mirror_pools = list_mirror_pools(snapshot.layout)};
   request.blob_id_count = size.blob_count + kSpareBlobIdCount;
   request.first_blob_id = co_await blob_ids_.allocate_blob_ids(request.blob_id_count);
   const GrantPin pin(state_.grants, get_grant_id(request.first_blob_id));
