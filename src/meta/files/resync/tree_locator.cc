@@ -47,6 +47,7 @@ class AncestorSnapshot {
 
   // Returns TreeFile::path if the inode is in the tree. Appends the directories that it passed to `trace`.
   std::optional<std::string> find_path(InodeId inode_id, std::vector<InodeId>& trace) const {
+    if (inode_id == root_id_) return std::nullopt;  // A file has nothing below it.
     for (const Link& file_link : inodes_.at(inode_id).links) {
       // Reads at different times can show a cycle.
       for (std::vector links{&file_link}; links.size() <= inodes_.size();) {
