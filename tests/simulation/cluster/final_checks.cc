@@ -139,6 +139,8 @@ class FinalChecker {
 
   Task<> resolve_losses() {
     if (lost_files_.empty()) co_return;
+    // The checks of the workloads may have removed lost files.
+    co_await wait_for_convergence();
     for (SharedFile& file : run_.files.get_files()) {
       const Result<InodeId> inode_id = co_await look_up_inode(client_, file.link);
       if (inode_id && lost_files_.contains(*inode_id)) co_await restore_file(file, *inode_id);

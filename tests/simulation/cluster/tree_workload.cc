@@ -66,7 +66,6 @@ class TreeWorkload final : public Workload {
  private:
   std::string make_name() { return fmt::format("entry-{}", name_count_++); }
 
-  // The files are holes, so that no fault can make them lost.
   static Task<Result<ByteChain>> read_hole(ByteRange /*range*/) { co_return ByteChain(); }
 
   // Some files have their inode on another shard, or a second name.
