@@ -19,6 +19,26 @@ with groups of 60. 12+3 would cost no more space than 8+2, but a repair would re
 The format knows only the number of failure domains. 600 servers in 20 racks, and every existing store, have 8+2. They get groups of 25, which meet the goal too;
 30 leaves no margin. The price is a repair that only 24 other servers share.
 
+## Measurements
+
+`placement_simulation` with the commands of docs/placement.md, one seed each, in virtual time. The sampling error of 20,000 trials is about 0.1 points at 3%.
+
+| 600 servers, 8 MiB on each | Fatal losses of 6 servers | Protected, s (the disks need 8) | Repair, s |
+| --- | --- | --- | --- |
+| 8+2, one group | 16.6% | 11.5 | 2.1 |
+| 8+2, 60 | 10.1% | 12.3 | 4.7 |
+| 8+2, 30 | 4.0% | 12.7 | 5.2 |
+| 8+2, 25 | 2.9% | 12.9 | 5.5 |
+| 8+3, one group | 0.7% | 12.3 | 1.6 |
+| 8+3, 100 | 0.6% | 12.5 | 3.1 |
+| 8+3, 60 | 0.35% | 12.8 | 3.1 |
+
+I expected nearly 100% without groups. One short burst uses few write sets, so only the small groups are saturated here, and the other rows understate an old store.
+Repair, a drain and rebalancing left no chunk displaced. Rebalancing after 60 new servers moved 1.16 and 1.22 times the excess, and 1.83 times when they formed two new racks.
+
+Groups cost these short bursts 4 to 12%, and those on 240 servers 5 to 6%. The likely cause is that writers do not divide evenly among groups; I did not look further.
+On 240 servers a repair took 4.2 s in one group, 6.5 s in groups of 60 and 10.9 s in groups of 25. Nothing was measured on real processes.
+
 ## Forming groups while servers join
 
 | Option | Result |
