@@ -1,8 +1,6 @@
 #include "fuse/request_spinner.h"
 
-#include <fcntl.h>
 #include <sched.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -29,7 +27,7 @@ int count_usable_cpus() {
 }  // namespace
 
 RequestSpinner::RequestSpinner(int descriptor)
-    : load_file_(::open("/proc/loadavg", O_RDONLY | O_CLOEXEC)), cpu_count_(count_usable_cpus()) {
+    : host_load_(kLoadCheckInterval), cpu_count_(count_usable_cpus()) {
   while (callers_.size() < kMaxCallerCount) callers_.emplace_back(descriptor);
 }
 
@@ -66,24 +64,17 @@ bool RequestSpinner::continue_spinning() {
     return caller.score >= kMinScore && caller.reply_thread.get_cpu() != ::sched_getcpu() &&
            now - caller.request_time < kMaxSpinTime;
   };
-  is_spinning_ = std::ranges::any_of(callers_, is_active) && has_idle_cpu(now);
+  is_spinning_ = std::ranges::any_of(callers_, is_active) && has_idle_cpu();
   for (Caller& caller : callers_) {
     if (!is_spinning_ || now - caller.reply_time >= kMaxReplyDelay) caller.reply_thread.flush_reply();
   }
   return is_spinning_;
 }
 
-// The format is that of proc_loadavg(5).
-bool RequestSpinner::has_idle_cpu(TimePoint now) {
-  if (now < next_load_check_time_) return has_idle_cpu_;
-  next_load_check_time_ = now + kLoadCheckInterval;
-  std::array<char, 128> text{};
-  std::ignore = ::pread(load_file_.get(), text.data(), text.size() - 1, 0);
-  int runnable_count = cpu_count_;
-  std::sscanf(text.data(), "%*s %*s %*s %d", &runnable_count);
+bool RequestSpinner::has_idle_cpu() {
+  const std::optional<int> runnable_count = host_load_.count_runnable_threads();
   const auto is_polling = [](const Caller& caller) { return caller.reply_thread.get_cpu() >= 0; };
-  has_idle_cpu_ = runnable_count - std::ranges::count_if(callers_, is_polling) < cpu_count_;
-  return has_idle_cpu_;
+  return runnable_count && *runnable_count - std::ranges::count_if(callers_, is_polling) < cpu_count_;
 }
 
 }  // namespace ridge

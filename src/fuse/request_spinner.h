@@ -6,7 +6,7 @@
 
 #include "base/units.h"
 #include "fuse/reply_thread.h"
-#include "runtime/real/unique_descriptor.h"
+#include "runtime/real/host_load.h"
 
 namespace ridge {
 
@@ -36,14 +36,12 @@ class RequestSpinner {
     ReplyThread reply_thread;
   };
 
-  bool has_idle_cpu(TimePoint now);
+  bool has_idle_cpu();
 
   std::deque<Caller> callers_;
   bool is_spinning_ = false;
-  const UniqueDescriptor load_file_;
+  HostLoad host_load_;
   const int cpu_count_;
-  TimePoint next_load_check_time_;
-  bool has_idle_cpu_ = false;
 };
 
 }  // namespace ridge

@@ -20,6 +20,7 @@
 namespace ridge {
 namespace {
 
+constexpr Duration kLoadSampleInterval = 20ms;
 constexpr unsigned kMaxBackgroundRequestCount = 1024;
 constexpr int kMaxRequestsPerIteration = 64;
 
@@ -67,6 +68,8 @@ struct FuseSession::Callbacks {
   // FUSE_INIT.
   static ssize_t write_reply(int descriptor, iovec* vectors, int count, void* context) {
     FuseSession& self = *static_cast<FuseSession*>(context);
+    if (std::this_thread::get_id() == self.loop_thread_id_ && self.batcher_)
+      self.batcher_->record_reply(*static_cast<const fuse_out_header*>(vectors[0].iov_base));
     if (self.is_initializing_ && count == 2 && vectors[1].iov_len >= sizeof(fuse_init_out)) {
       auto& reply = *static_cast<fuse_init_out*>(vectors[1].iov_base);
       reply.flags = static_cast<uint32_t>(self.init_flags_);
@@ -137,6 +140,9 @@ Task<Status> FuseSession::serve(std::function<void()> report_ready) {
   report_ready_ = std::move(report_ready);
   // Nothing would flush a reply that is offered after this loop has ended.
   const absl::Cleanup stop_spinning = [this] { spinner_.reset(); };
+  HostLoad host_load(kLoadSampleInterval);
+  batcher_.emplace([&host_load] { return host_load.get_queue_length() > 0; });
+  const absl::Cleanup stop_batching = [this] { batcher_.reset(); };
   Buffer buffer;
   while (!exit_status_) {
     if (spinner_ && spinner_->continue_spinning()) {
@@ -146,6 +152,7 @@ Task<Status> FuseSession::serve(std::function<void()> report_ready) {
       co_await watcher.wait_readable();
     }
     co_await read_requests(buffer);
+    batcher_->release_waiters_if_open();
   }
   co_return *exit_status_;
 }
@@ -179,6 +186,7 @@ Task<> FuseSession::read_requests(Buffer& buffer) {
 Buffer FuseSession::dispatch_request(const Buffer& buffer, size_t length) {
   const auto& header = *reinterpret_cast<const fuse_in_header*>(buffer.data());
   if (spinner_) spinner_->record_request(header);
+  batcher_->record_request(header);
   write_streams_.record_transfer(static_cast<pid_t>(header.pid), length);
   if (is_initializing_) {
     const Result<uint64_t> flags = choose_init_flags({buffer.data(), length});

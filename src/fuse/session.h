@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "fuse/mount.h"
+#include "fuse/request_batcher.h"
 #include "fuse/request_spinner.h"
 #include "layout/ranges.h"
 #include "vfs/stream_detector.h"
@@ -73,6 +74,7 @@ class FuseSession {
   Buffer request_buffer_;
   StreamDetector write_streams_;
   const std::thread::id loop_thread_id_ = std::this_thread::get_id();
+  std::optional<RequestBatcher> batcher_;
   std::optional<RequestSpinner> spinner_;
   bool is_initializing_ = true;
   uint64_t init_flags_ = 0;

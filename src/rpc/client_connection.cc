@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "rpc/send_gate.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
@@ -100,6 +101,9 @@ Task<Status> ClientConnection::read_replies(FrameReader& reader) {
 Task<> ClientConnection::write_requests(Stream& stream) {
   while (true) {
     while (first_unsent_call_id_ == next_call_id_ && !should_send_ping_) co_await output_added_.wait();
+    if (SendGate* gate = SendGate::find_current(); gate != nullptr && gate->is_closed())
+      co_await gate->wait_until_open();
+    if (SendGate* gate = SendGate::find_current()) gate->record_send();
     ByteChain frames = take_unsent_frames();
     if (frames.empty() || co_await stream.write_all(std::move(frames))) continue;
     // The reader fails the calls, because it may still receive the server's reason for closing.
