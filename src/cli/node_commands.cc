@@ -17,6 +17,7 @@
 #include "monitoring/node_monitor.h"
 #include "node/process.h"
 #include "node/storage_thread.h"
+#include "runtime/real/host_load.h"
 #include "runtime/real/real_runtime.h"
 
 namespace ridge {
@@ -81,9 +82,21 @@ BackgroundTaskFactory make_monitor(const NodeConfig& config, const NodeOptions& 
   };
 }
 
+// While requests queue for a CPU anyway, fuller rounds of Raft leave more of it to them. The node's own
+// threads and short peaks do not count.
+Duration get_round_interval() {
+  constexpr int kIgnoredThreadCount = 16;
+  constexpr double kMaxQueueLength = 1;
+  constexpr Duration kMaxInterval = 4ms;
+  thread_local HostLoad host_load(20ms);
+  const double queue_length = std::min(host_load.get_queue_length(kIgnoredThreadCount), kMaxQueueLength);
+  return std::chrono::duration_cast<Duration>(kMaxInterval * queue_length);
+}
+
 Result<ExitCode> run_meta(const GlobalOptions& global, const NodeArguments& arguments) {
   RIDGE_ASSIGN(const NodeConfig config, prepare_node(global, arguments));
-  RIDGE_ASSIGN(const MetaNodeOptions options, make_meta_node_options(config));
+  RIDGE_ASSIGN(MetaNodeOptions options, make_meta_node_options(config));
+  options.replica.get_round_interval = get_round_interval;
   RIDGE_TRY(arguments.should_format ? format_meta_node(options, config.format)
                                     : run_meta_node(options, make_monitor(config, options.node, 0)));
   return ExitCode::kSuccess;

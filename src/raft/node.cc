@@ -92,9 +92,9 @@ void Node::send_message(const Member& receiver, Message message) {
   held_messages_.push_back({receiver, std::move(message)});
 }
 
-void Node::take_messages(std::vector<OutgoingMessage>& output) {
+void Node::take_messages(std::vector<OutgoingMessage>& output, bool may_confirm_reads) {
   if (is_leader()) {
-    if (has_read_request_ && get_confirmed_read_sequence() == read_sequence_) {
+    if (may_confirm_reads && has_read_request_ && get_confirmed_read_sequence() == read_sequence_) {
       has_read_request_ = false;
       ++read_sequence_;
       for (auto& [member_id, follower] : followers_) follower.needs_heartbeat |= !follower.is_probing;

@@ -55,7 +55,8 @@ class Node {
   // A slow leader hands over to a voter that is not slow, and a slow voter is not handed the leadership.
   void set_slow(bool is_slow) { is_slow_ = is_slow; }
   // Appends to `output`. Messages that promise a term or a vote are held until that is saved.
-  void take_messages(std::vector<OutgoingMessage>& output);
+  // Without `may_confirm_reads`, the requested reads wait for a later call.
+  void take_messages(std::vector<OutgoingMessage>& output, bool may_confirm_reads = true);
 
   bool has_unsaved_state() const;
   // Returns the changes since the last call; with `is_checkpoint`, also every entry that is not applied.

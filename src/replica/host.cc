@@ -10,6 +10,7 @@
 #include "replica/log_file.h"
 #include "replica/peer_sender.h"
 #include "replica/replica.h"
+#include "replica/round_pacer.h"
 
 namespace ridge {
 namespace {
@@ -279,9 +280,10 @@ class ReplicaHost::Implementation {
     while (true) {
       // The suspension lets the transactions of one loop iteration share an entry.
       if (changed_shards_.empty())
-        co_await has_changes_.wait();
+        co_await has_changes_.wait_until(pacer_.get_wake_time());
       else
         co_await yield_now();
+      pacer_.begin_pass(changed_shards_);
       for (const ShardId shard_id : std::exchange(changed_shards_, {})) process_replica(shard_id);
       sender_.flush();
     }
@@ -297,7 +299,8 @@ class ReplicaHost::Implementation {
       saving_shards_.erase(shard_id);
       return;
     }
-    replica->process(outbox_);
+    replica->process(outbox_, pacer_.may_start_round());
+    if (replica->get_node().is_leader()) pacer_.record_leader(shard_id, !outbox_.empty());
     for (auto& [receiver, message] : outbox_) sender_.add_message(receiver, {shard_id, std::move(message)});
     outbox_.clear();
     if (replica->get_node().has_unsaved_state()) {
@@ -434,6 +437,7 @@ class ReplicaHost::Implementation {
   absl::btree_map<ShardId, raft::Configuration> desired_configurations_;
   absl::btree_set<ShardId> changed_shards_;
   Condition has_changes_;
+  RoundPacer pacer_{context_.options.get_round_interval};
   absl::btree_set<ShardId> unsaved_shards_;
   absl::btree_set<ShardId> saving_shards_;
   Condition has_unsaved_state_;

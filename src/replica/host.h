@@ -73,6 +73,8 @@ struct ReplicaHostOptions {
   bool is_store_replaced = false;
   // The heartbeat interval. An election starts after 10 to 15 ticks without a leader.
   Duration tick_interval = 100ms;
+  // If set, it gives the least time between two rounds of this thread's leaders. Any thread may call it.
+  std::function<Duration()> get_round_interval;
   // After this much log, the store is flushed and the older log is removed.
   uint64_t segment_bytes = 128 * kMiB;
   // Applied entries kept in memory for lagging members, over all groups. Beyond it they need a snapshot.

@@ -94,14 +94,14 @@ void Replica::tick() {
   if (has_stale_staging_ && !incoming_snapshot_) has_stale_staging_ = !store_.try_clear_staging();
 }
 
-void Replica::process(std::vector<raft::OutgoingMessage>& output) {
+void Replica::process(std::vector<raft::OutgoingMessage>& output, bool may_start_round) {
   if (is_group_blocked(shard_id_)) return node_.take_messages(output);
   update_leader_term();
   if (leader_term_) {
     leader_term_->report_progress();
-    if (get_time() >= pause_end_time_) leader_term_->seal_batch();
+    if (may_start_round && get_time() >= pause_end_time_) leader_term_->seal_batch();
   }
-  node_.take_messages(output);
+  node_.take_messages(output, may_start_round);
   // A sole voter confirms a read without a message.
   if (leader_term_) leader_term_->report_progress();
   node_.compact_log(true);

@@ -21,7 +21,8 @@ class Replica {
 
   void tick();
   // Starts or ends the leader's service, seals its writes, and appends the outgoing messages to `output`.
-  void process(std::vector<raft::OutgoingMessage>& output);
+  // Without `may_start_round`, a leader seals no writes and confirms no new reads.
+  void process(std::vector<raft::OutgoingMessage>& output, bool may_start_round);
   // Returns kBusy, having changed nothing, while the store is stalled or an earlier part is missing.
   Status receive_snapshot_part(const SnapshotPartRequest& request);
 

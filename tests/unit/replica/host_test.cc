@@ -48,6 +48,26 @@ SIMULATION_TEST_F(ReplicaHostTest, ReplacesPausedLeaderQuickly) {
   EXPECT_LT(max_delay, 2500ms);
 }
 
+SIMULATION_TEST_F(ReplicaHostTest, PacedRoundsCarryAllWaitingRequests) {
+  static constexpr Duration kInterval = 20ms;
+  cluster.options.get_round_interval = [] { return kInterval; };
+  co_await start_cluster(3);
+  uint64_t value = 1;
+  for (const uint64_t amount : {0, 1}) {
+    const TimePoint start_time = get_time();
+    for (int index = 0; index < 50; ++index)
+      CO_ASSERT_EQ(co_await cluster.call_leader(kShard, {.amount = amount}), value += amount);
+    // A request waits for the next round, not for the next tick.
+    EXPECT_GE(get_time() - start_time, 49 * kInterval);
+    EXPECT_LT(get_time() - start_time, 100 * kInterval);
+  }
+  const TimePoint start_time = get_time();
+  std::vector<Task<uint64_t>> calls;
+  while (calls.size() < 50) calls.push_back(cluster.call_leader(kShard, kIncrement));
+  EXPECT_EQ(std::ranges::max(co_await when_all(std::move(calls))), value + 50);
+  EXPECT_LT(get_time() - start_time, 5 * kInterval);
+}
+
 SIMULATION_TEST_F(ReplicaHostTest, SlowDisksAndShortPausesCauseNoElection) {
   co_await start_cluster(3);
   const uint64_t term = cluster.get_status(0, kShard)->term;

@@ -12,7 +12,8 @@ constexpr uint8_t kCounterCount = 2;
 
 class FaultRun {
  public:
-  Task<> run(uint64_t& reply_count) {
+  Task<> run(uint64_t& reply_count, Duration round_interval) {
+    cluster_.options.get_round_interval = [round_interval] { return round_interval; };
     voter_count_ = draw_index(2) == 0 ? 3 : 5;
     node_count_ = voter_count_ + draw_index(3);
     cluster_.stall_probability = draw_index(2) == 0 ? 0 : 0.3;
@@ -170,7 +171,9 @@ class FaultRun {
   TaskGroup clients_;
 };
 
-Task<> run_faults(uint64_t& reply_count) { co_await FaultRun().run(reply_count); }
+Task<> run_faults(uint64_t& reply_count, Duration round_interval = {}) {
+  co_await FaultRun().run(reply_count, round_interval);
+}
 
 TEST(ReplicaRandomFaults, IsLinearizableAndConverges) {
   uint64_t reply_count = 0;
@@ -180,6 +183,15 @@ TEST(ReplicaRandomFaults, IsLinearizableAndConverges) {
     ASSERT_FALSE(HasFailure()) << "RIDGE_SEED=" << seed;
   }
   EXPECT_GT(reply_count / seeds.size(), 500) << "the faults leave too little progress to check";
+}
+
+TEST(ReplicaRandomFaults, IsLinearizableWithPacedRounds) {
+  uint64_t reply_count = 0;
+  for (const uint64_t seed : list_test_seeds(3)) {
+    run_simulation([&](Simulator& /*simulator*/) { return run_faults(reply_count, 4ms); }, seed);
+    ASSERT_FALSE(HasFailure()) << "RIDGE_SEED=" << seed;
+  }
+  EXPECT_GT(reply_count, 500);
 }
 
 TEST(ReplicaRandomFaults, SeedDeterminesTheRun) {
