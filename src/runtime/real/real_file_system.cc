@@ -1,9 +1,12 @@
 #include "runtime/real/real_file_system.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <climits>
@@ -170,6 +173,19 @@ Status lock_descriptor(const UniqueDescriptor& descriptor, const std::string& pa
   return make_file_error(errno, "lock", path);
 }
 
+// Returns nothing unless the kernel can resolve `path` without the disk. A target asks after each write, and
+// a helper thread would cost it two wake-ups.
+std::optional<std::pair<uint64_t, uint64_t>> find_cached_identity(const std::string& path) {
+  const open_how options{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED};
+  const UniqueDescriptor file(
+      static_cast<int>(::syscall(SYS_openat2, AT_FDCWD, path.c_str(), &options, sizeof(options))));
+  struct statx status{};
+  if (!file.is_valid() ||
+      ::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) != 0)
+    return std::nullopt;
+  return std::pair<uint64_t, uint64_t>(makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino);
+}
+
 Result<OpenFile> open_file(const std::string& path, DiskOpenOptions options) {
   UniqueDescriptor descriptor(
       ::open(path.c_str(),
@@ -282,11 +298,13 @@ Task<Result<std::vector<std::string>>> RealFileSystem::list_directory(std::strin
 Task<Result<std::pair<uint64_t, uint64_t>>> RealFileSystem::get_identity(std::string directory,
                                                                          std::string name) {
   const std::string path = directory + "/" + name;
-  return get_queues(directory).threads.run([path]() -> Result<std::pair<uint64_t, uint64_t>> {
+  if (const auto identity = find_cached_identity(path)) co_return *identity;
+  auto read_identity = [path]() -> Result<std::pair<uint64_t, uint64_t>> {
     struct stat status{};
     RIDGE_TRY(check_system_call(::stat(path.c_str(), &status), "get the inode of", path));
     return std::pair<uint64_t, uint64_t>(status.st_dev, status.st_ino);
-  });
+  };
+  co_return co_await get_queues(directory).threads.run(std::move(read_identity));
 }
 
 Task<Result<std::string>> RealFileSystem::find_mount_point(std::string directory) {
