@@ -7,7 +7,6 @@
 #include <array>
 
 #include "base/assertion.h"
-#include "rpc/aes_gcm_provider.h"
 #include "rpc/fork_lock.h"
 
 namespace ridge {
@@ -27,9 +26,61 @@ Error take_tls_error() {
 
 }  // namespace
 
-struct TlsSession::Callbacks {
+struct TlsSession::Handshake {
+  Handshake(TlsRole role, const Secret& key) : pre_shared_key(key) {
+    const std::shared_lock fork_lock = block_fork();
+    state = SSL_new(get_context());
+    BIO* bio = BIO_new(get_bio_method());
+    RIDGE_ASSERT(state != nullptr && bio != nullptr);
+    BIO_set_data(bio, this);
+    SSL_set_bio(state, bio, bio);
+    SSL_set_app_data(state, this);
+    if (role == TlsRole::kClient) {
+      // No certificate authority is trusted, so a server that answers with a certificate is refused.
+      SSL_set_verify(state, SSL_VERIFY_PEER, nullptr);
+      SSL_set_connect_state(state);
+    } else {
+      SSL_set_accept_state(state);
+    }
+  }
+
+  Handshake(const Handshake&) = delete;
+
+  ~Handshake() {
+    const std::shared_lock fork_lock = block_fork();
+    SSL_free(state);
+    for (std::optional<Secret>* secret : {&client_secret, &server_secret}) {
+      if (*secret) OPENSSL_cleanse((*secret)->data(), sizeof(Secret));
+    }
+  }
+
+  Result<bool> advance(std::string_view& received_bytes, std::string& bytes_to_send) {
+    const std::shared_lock fork_lock = block_fork();
+    input = &received_bytes;
+    output = &bytes_to_send;
+    ERR_clear_error();
+    const int status = SSL_get_error(state, SSL_do_handshake(state));
+    input = nullptr;
+    output = nullptr;
+    if (status != SSL_ERROR_NONE && status != SSL_ERROR_WANT_READ) return take_tls_error();
+    return status == SSL_ERROR_NONE;
+  }
+
+  // `text` has the SSLKEYLOGFILE format: a label, the client's random value and the secret.
+  static void record_secret(const SSL* session, const char* text) {
+    Handshake& self = *static_cast<Handshake*>(SSL_get_app_data(session));
+    const std::string_view line = text;
+    const bool is_of_client = line.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+    if (!is_of_client && !line.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+    Secret& secret = (is_of_client ? self.client_secret : self.server_secret).emplace();
+    size_t size = 0;
+    OPENSSL_hexstr2buf_ex(reinterpret_cast<unsigned char*>(secret.data()), secret.size(), &size,
+                          text + line.rfind(' ') + 1, '\0');
+    RIDGE_ASSERT(size == secret.size(), "a traffic secret of TLS has {} bytes", size);
+  }
+
   static SSL_SESSION* create_key_session(SSL* session) {
-    const Secret& key = static_cast<TlsSession*>(SSL_get_app_data(session))->pre_shared_key_;
+    const Secret& key = static_cast<Handshake*>(SSL_get_app_data(session))->pre_shared_key;
     SSL_SESSION* key_session = SSL_SESSION_new();
     RIDGE_ASSERT(key_session != nullptr);
     SSL_SESSION_set1_master_key(key_session, reinterpret_cast<const unsigned char*>(key.data()), key.size());
@@ -53,7 +104,7 @@ struct TlsSession::Callbacks {
   }
 
   static int read_input(BIO* bio, char* output, size_t size, size_t* length) {
-    std::string_view* input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
+    std::string_view* input = static_cast<Handshake*>(BIO_get_data(bio))->input;
     BIO_clear_retry_flags(bio);
     if (input == nullptr || input->empty()) {
       BIO_set_retry_read(bio);
@@ -64,10 +115,8 @@ struct TlsSession::Callbacks {
     return 1;
   }
 
-  // A read writes only fatal alerts, which are dropped.
   static int write_output(BIO* bio, const char* data, size_t size, size_t* length) {
-    if (std::string* output = static_cast<TlsSession*>(BIO_get_data(bio))->output_)
-      output->append(data, size);
+    if (std::string* output = static_cast<Handshake*>(BIO_get_data(bio))->output) output->append(data, size);
     *length = size;
     return 1;
   }
@@ -90,10 +139,8 @@ struct TlsSession::Callbacks {
   // Constant after its creation, and shared by all threads.
   static SSL_CTX* get_context() {
     static SSL_CTX* const context = [] {
-      // A library context of its own hides the provider from an application that also uses OpenSSL.
-      OSSL_LIB_CTX* library = OSSL_LIB_CTX_new();
-      load_aes_gcm_provider(library);
-      SSL_CTX* result = SSL_CTX_new_ex(library, kAesGcmPropertyQuery, TLS_method());
+      // A library context of its own is independent of an application that also uses OpenSSL.
+      SSL_CTX* result = SSL_CTX_new_ex(OSSL_LIB_CTX_new(), nullptr, TLS_method());
       RIDGE_ASSERT(result != nullptr, "OpenSSL cannot create a TLS context");
       SSL_CTX_set_min_proto_version(result, TLS1_3_VERSION);
       SSL_CTX_set_ciphersuites(result, kCipherName);
@@ -101,78 +148,41 @@ struct TlsSession::Callbacks {
       SSL_CTX_set_num_tickets(result, 0);
       SSL_CTX_set_session_cache_mode(result, SSL_SESS_CACHE_OFF);
       SSL_CTX_set_mode(result, SSL_MODE_RELEASE_BUFFERS);
+      SSL_CTX_set_keylog_callback(result, record_secret);
       SSL_CTX_set_psk_use_session_callback(result, offer_key);
       SSL_CTX_set_psk_find_session_callback(result, find_key);
       return result;
     }();
     return context;
   }
+
+  const Secret pre_shared_key;
+  SSL* state = nullptr;
+  // The arguments of the call in progress, or null.
+  std::string_view* input = nullptr;
+  std::string* output = nullptr;
+  std::optional<Secret> client_secret;
+  std::optional<Secret> server_secret;
 };
 
 TlsSession::TlsSession(TlsRole role, const Secret& pre_shared_key, uint64_t records_per_key)
-    : pre_shared_key_(pre_shared_key), records_per_key_(records_per_key) {
-  const std::shared_lock fork_lock = block_fork();
-  session_ = SSL_new(Callbacks::get_context());
-  BIO* bio = BIO_new(Callbacks::get_bio_method());
-  RIDGE_ASSERT(session_ != nullptr && bio != nullptr);
-  BIO_set_data(bio, this);
-  SSL_set_bio(session_, bio, bio);
-  SSL_set_app_data(session_, this);
-  if (role == TlsRole::kClient) {
-    // No certificate authority is trusted, so a server that answers with a certificate is refused.
-    SSL_set_verify(session_, SSL_VERIFY_PEER, nullptr);
-    SSL_set_connect_state(session_);
-  } else {
-    SSL_set_accept_state(session_);
-  }
-}
+    : role_(role),
+      records_per_key_(records_per_key),
+      handshake_(std::make_unique<Handshake>(role, pre_shared_key)) {}
 
-TlsSession::~TlsSession() {
-  const std::shared_lock fork_lock = block_fork();
-  SSL_free(session_);
-}
+TlsSession::~TlsSession() = default;
 
 Result<bool> TlsSession::advance_handshake(std::string_view& input, std::string& output) {
-  const std::shared_lock fork_lock = block_fork();
-  const std::unique_lock lock = begin_call(&input, &output);
-  ERR_clear_error();
-  const int status = SSL_get_error(session_, SSL_do_handshake(session_));
-  if (status != SSL_ERROR_NONE && status != SSL_ERROR_WANT_READ) return take_tls_error();
-  return status == SSL_ERROR_NONE;
-}
-
-Result<size_t> TlsSession::decrypt_records(std::string_view& input, std::span<char> plaintext) {
-  const std::shared_lock fork_lock = block_fork();  // Any record may be a key update.
-  size_t total_length = 0;
-  while (total_length < plaintext.size() && (has_plaintext_ || !input.empty())) {
-    const std::unique_lock lock = begin_call(&input, nullptr);
-    size_t length = 0;
-    if (SSL_read_ex(session_, &plaintext[total_length], plaintext.size() - total_length, &length) != 1 &&
-        (!input.empty() || !SSL_want_read(session_))) {
-      return take_tls_error();
-    }
-    total_length += length;
-    has_plaintext_ = SSL_pending(session_) > 0;
-  }
-  return total_length;
-}
-
-Status TlsSession::encrypt_record(std::string_view plaintext, std::string& output) {
-  const std::shared_lock fork_lock = block_fork();
-  const std::unique_lock lock = begin_call(nullptr, &output);
-  if (++sent_record_count_ % records_per_key_ == 0 &&
-      SSL_key_update(session_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1)
-    return take_tls_error();
-  size_t length = 0;
-  if (SSL_write_ex(session_, plaintext.data(), plaintext.size(), &length) != 1) return take_tls_error();
-  return {};
-}
-
-std::unique_lock<std::mutex> TlsSession::begin_call(std::string_view* input, std::string* output) {
-  std::unique_lock lock(mutex_);
-  input_ = input;
-  output_ = output;
-  return lock;
+  if (!handshake_) return true;
+  RIDGE_ASSIGN(const bool is_complete, handshake_->advance(input, output));
+  if (!is_complete) return false;
+  // OpenSSL reads no byte beyond its last record, and sends no tickets, so both keys are unused.
+  const Secret& client_secret = handshake_->client_secret.value();
+  const Secret& server_secret = handshake_->server_secret.value();
+  reader_.emplace(role_ == TlsRole::kClient ? server_secret : client_secret);
+  writer_.emplace(role_ == TlsRole::kClient ? client_secret : server_secret, records_per_key_);
+  handshake_.reset();
+  return true;
 }
 
 }  // namespace ridge

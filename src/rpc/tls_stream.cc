@@ -111,7 +111,7 @@ Result<Bytes> TlsStream::send_until_blocked(RecordSource& records) {
   while (records.get_remaining_size() > 0) {
     output_buffer.clear();
     while (records.get_remaining_size() > 0 && output_buffer.size() < kBatchSize)
-      RIDGE_TRY(session_.encrypt_record(records.take_record(record_buffer), output_buffer));
+      session_.encrypt_record(records.take_record(record_buffer), output_buffer);
     RIDGE_ASSIGN(const size_t length, socket_.try_write(output_buffer, records.get_remaining_size() > 0));
     if (length < output_buffer.size())
       return Bytes::copy_from(std::string_view(output_buffer).substr(length));

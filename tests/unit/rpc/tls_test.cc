@@ -1,12 +1,11 @@
 #include <gtest/gtest.h>
-#include <openssl/evp.h>
+#include <openssl/ssl.h>
 #include <rapidcheck/gtest.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <thread>
 
-#include "rpc/aes_gcm_provider.h"
 #include "rpc/tls_session.h"
 
 namespace ridge {
@@ -28,7 +27,7 @@ struct SessionPair {
 
   std::string encrypt_text(std::string_view text) {
     std::string ciphertext;
-    EXPECT_TRUE(client.encrypt_record(text, ciphertext).has_value());
+    client.encrypt_record(text, ciphertext);
     return ciphertext;
   }
 
@@ -109,32 +108,141 @@ TEST(TlsSession, RefusesAnAlteredOrRepeatedRecord) {
   EXPECT_FALSE(sessions.decrypt_text(ciphertext).has_value());
 }
 
-// Returns the ciphertext and the tag. `seed` serves as the key, the nonce and the associated data.
-std::vector<uint8_t> encrypt_with_library(OSSL_LIB_CTX* library, const std::array<uint8_t, 16>& seed,
-                                          size_t size) {
-  const std::unique_ptr<EVP_CIPHER, decltype(&EVP_CIPHER_free)> cipher(
-      EVP_CIPHER_fetch(library, "AES-128-GCM", kAesGcmPropertyQuery), EVP_CIPHER_free);
-  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context(EVP_CIPHER_CTX_new(),
-                                                                                EVP_CIPHER_CTX_free);
-  std::vector<uint8_t> text(size + 16, seed[0]);
-  int length = 0;
-  RC_ASSERT(EVP_EncryptInit_ex(context.get(), cipher.get(), nullptr, seed.data(), &seed[2]) == 1);
-  RC_ASSERT(EVP_EncryptUpdate(context.get(), nullptr, &length, seed.data(), 5) == 1);
-  RC_ASSERT(EVP_EncryptUpdate(context.get(), text.data(), &length, text.data(), static_cast<int>(size)) == 1);
-  RC_ASSERT(EVP_EncryptFinal_ex(context.get(), &text[size], &length) == 1);
-  RC_ASSERT(EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_AEAD_GET_TAG, 16, &text[size]) == 1);
+TEST(TlsSession, RefusesAnInvalidHeaderAndEveryLaterRecord) {
+  using namespace std::string_view_literals;
+  for (const std::string_view header :
+       {"\x16\x03\x03\x00\x20"sv, "\x17\x03\x03\x00\x10"sv, "\x17\x03\x03\x40\x12"sv}) {
+    SessionPair sessions;
+    ASSERT_TRUE(sessions.run_handshake().has_value());
+    EXPECT_FALSE(sessions.decrypt_text(header).has_value());
+    EXPECT_FALSE(sessions.decrypt_text(sessions.encrypt_text("text")).has_value());
+  }
+}
+
+// A client that also uses OpenSSL's record layer.
+class OpenSslClient {
+ public:
+  explicit OpenSslClient(TlsSession& server) {
+    SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    SSL_set_ciphersuites(session_.get(), "TLS_AES_128_GCM_SHA256");
+    SSL_set_psk_use_session_callback(session_.get(), offer_key);
+    for (bool is_complete = false; !is_complete;) {
+      SSL_connect(session_.get());
+      const std::string request = take_ciphertext();
+      std::string_view input = request;
+      std::string reply;
+      is_complete = *server.advance_handshake(input, reply);
+      add_ciphertext(reply);
+    }
+  }
+
+  SSL* get_session() const { return session_.get(); }
+
+  std::string take_ciphertext() {
+    std::string bytes(BIO_ctrl_pending(SSL_get_wbio(session_.get())), '\0');
+    BIO_read(SSL_get_wbio(session_.get()), bytes.data(), static_cast<int>(bytes.size()));
+    return bytes;
+  }
+
+  void add_ciphertext(std::string_view bytes) {
+    BIO_write(SSL_get_rbio(session_.get()), bytes.data(), static_cast<int>(bytes.size()));
+  }
+
+ private:
+  static int offer_key(SSL* session, const EVP_MD* /*digest*/, const unsigned char** identity,
+                       size_t* identity_size, SSL_SESSION** key_session) {
+    static constexpr std::array<unsigned char, sizeof(Secret)> kKey = {1};
+    static constexpr std::array<unsigned char, 2> kCipherId = {0x13, 0x01};
+    *identity = kCipherId.data();
+    *identity_size = kCipherId.size();
+    *key_session = SSL_SESSION_new();
+    SSL_SESSION_set1_master_key(*key_session, kKey.data(), kKey.size());
+    SSL_SESSION_set_cipher(*key_session, SSL_CIPHER_find(session, kCipherId.data()));
+    return SSL_SESSION_set_protocol_version(*key_session, TLS1_3_VERSION);
+  }
+
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context_{SSL_CTX_new(TLS_method()), SSL_CTX_free};
+  const std::unique_ptr<SSL, decltype(&SSL_free)> session_{SSL_new(context_.get()), SSL_free};
+};
+
+size_t draw_size() {
+  return *rc::gen::oneOf(rc::gen::inRange<size_t>(1, 40), rc::gen::inRange<size_t>(1, kTlsRecordSize),
+                         rc::gen::just(kTlsRecordSize));
+}
+
+// It often ends with zeros, which must not count as padding.
+std::string draw_text() {
+  const size_t size = draw_size();
+  std::string text = *rc::gen::arbitrary<std::string>();
+  text.resize(size);
   return text;
 }
 
-RC_GTEST_PROP(AesGcmProvider, AgreesWithOpenSsl, ()) {
-  static OSSL_LIB_CTX* const library = [] {
-    OSSL_LIB_CTX* result = OSSL_LIB_CTX_new();
-    load_aes_gcm_provider(result);
-    return result;
-  }();
-  const auto seed = *rc::gen::arbitrary<std::array<uint8_t, 16>>();
-  const auto size = *rc::gen::inRange<size_t>(1, kTlsRecordSize + 2);
-  RC_ASSERT(encrypt_with_library(library, seed, size) == encrypt_with_library(nullptr, seed, size));
+RC_GTEST_PROP(TlsSession, OpenSslReadsItsRecordsAndKeyUpdates, ()) {
+  TlsSession server(TlsRole::kServer, {1}, /*records_per_key=*/3);
+  OpenSslClient client(server);
+  for (int count = 0; count < 8; ++count) {
+    const std::string text = draw_text();
+    std::string ciphertext;
+    server.encrypt_record(text, ciphertext);
+    client.add_ciphertext(ciphertext);
+    std::string received(kTlsRecordSize, '\0');
+    size_t length = 0;
+    RC_ASSERT(SSL_read_ex(client.get_session(), received.data(), received.size(), &length) == 1);
+    RC_ASSERT(received.substr(0, length) == text);
+  }
+}
+
+RC_GTEST_PROP(TlsSession, ReadsTheRecordsOfOpenSslInAnyPieces, ()) {
+  TlsSession server(TlsRole::kServer, {1});
+  OpenSslClient client(server);
+  SSL_set_block_padding(client.get_session(), *rc::gen::element(0, 64));
+  std::string expected_text;
+  for (int count = 0; count < 8; ++count) {
+    if (*rc::gen::arbitrary<bool>()) SSL_key_update(client.get_session(), SSL_KEY_UPDATE_NOT_REQUESTED);
+    const std::string text = draw_text();
+    RC_ASSERT(SSL_write(client.get_session(), text.data(), static_cast<int>(text.size())) > 0);
+    expected_text += text;
+  }
+  const std::string ciphertext = client.take_ciphertext();
+  std::string text;
+  for (size_t offset = 0; offset < ciphertext.size();) {
+    std::string_view input = std::string_view(ciphertext).substr(offset, 2 * draw_size());
+    offset += input.size();
+    while (!input.empty() || server.has_plaintext()) {
+      std::vector<char> output(draw_size() + *rc::gen::element(0, 1, 20000));
+      const Result<size_t> length = server.decrypt_records(input, output);
+      RC_ASSERT(length.has_value() && (*length == output.size() || input.empty()));
+      text.append(output.data(), *length);
+    }
+  }
+  RC_ASSERT(text == expected_text);
+}
+
+TEST(TlsSession, RefusesAnAlert) {
+  TlsSession server(TlsRole::kServer, {1});
+  OpenSslClient client(server);
+  SSL_shutdown(client.get_session());
+  const std::string ciphertext = client.take_ciphertext();
+  std::string_view input = ciphertext;
+  std::array<char, 100> output{};
+  EXPECT_FALSE(server.decrypt_records(input, output).has_value());
+}
+
+RC_GTEST_PROP(AesGcmCipher, AgreesWithOpenSsl, ()) {
+  const auto key = *rc::gen::arbitrary<AesGcm::CipherKey>();
+  const auto nonce = *rc::gen::arbitrary<AesGcm::Nonce>();
+  const std::string text = draw_text();
+  std::vector<std::string> messages;
+  for (const auto& cipher : {AesGcm::create(key), AesGcm::create_with_openssl(key)}) {
+    std::string& message = messages.emplace_back(text + std::string(AesGcm::kTagSize, '\0'));
+    cipher->encrypt_message(nonce, "first", message);
+    std::string output(text.size(), '\0');
+    RC_ASSERT(!cipher->decrypt_message(nonce, "other", message, output.data()));
+    RC_ASSERT(cipher->decrypt_message(nonce, "first", message, output.data()));
+    RC_ASSERT(output == text);
+  }
+  RC_ASSERT(messages[0] == messages[1]);
 }
 
 }  // namespace
