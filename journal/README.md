@@ -15,6 +15,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [112](112-connecting-under-starvation.md) Connecting on a starved host
 - [190](190-format-version.md) A cluster-wide format version
 - [191](191-cheap-tls.md) Cheap TLS
+- [511](511-tls-records.md) TLS records without OpenSSL
 - [192](192-bulk-work-threads.md) More than one core for an event loop
 - [270](270-request-limits.md) No request may abort a server
 - [362](362-inline-transfers.md) Disk transfers on the event loop (rejected)
