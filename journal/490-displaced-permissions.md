@@ -19,6 +19,8 @@ Without the fix, 9 of 500 seeds fail, with wrong grants and wrong refusals. So t
 - Each check has a getattr, so only a getattr waits. The helper thread makes two requests on the node. An older reply can displace the first, but whichever
   is applied kills all older requests. The mount answers the helper from `DirectoryNodes`, so it moves no entry.
 - Two replies of a shard can arrive in the opposite order. If permissions differ from some that were recorded during the request, a getattr asks again.
+- A newer reply can displace one from memory too. The kernel then refused a path that no longer existed with EACCES (1 of 6,000 seeds). So a reply with new
+  permissions first waits until the threads that have the old ones from memory have run.
 - After the thread's own setattr no helper is needed, because the kernel always applies that reply.
 - A file's getattr is answered from its lookup only if that was the last name of the path, and only once. Equal registers had been the only evidence of the same
   call. The permissions of such a reply are kept, and a getattr that finds others waits for a refresh of the file. That case needs three overlapping requests,

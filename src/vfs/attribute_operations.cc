@@ -121,6 +121,7 @@ Task<Result<Attributes>> fetch_checked_attributes(Request& request, InodeId inod
       return recorded == nullptr || get_permissions(*recorded) == get_permissions(attributes);
     };
     nodes.record_attributes(node_id, attributes, record_count);
+    co_await context.walks.wait_for_checks(node_id);
     if (!is_recorded()) continue;
     if (inode_id == kRootInode) co_await context.refresher.prepare_root_reply(attributes);
     co_await context.directory_refresher.refresh_node(node_id, request.get_thread_id());
@@ -212,9 +213,10 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
         request, scope, change.size ? ForcedReplyKind::kTruncation : ForcedReplyKind::kAttributeChange,
         attributes, change.size.value_or(0));
   } else {
-    reply_with_attributes(request, context.directory_nodes.record_attributes(
-                                       request.get_node_id(), attributes,
-                                       request.get_directory_record_count(), request.get_thread_id()));
+    const Attributes recorded = context.directory_nodes.record_attributes(
+        request.get_node_id(), attributes, request.get_directory_record_count(), request.get_thread_id());
+    co_await context.walks.wait_for_checks(request.get_node_id());
+    reply_with_attributes(request, recorded);
   }
   co_return {};
 }

@@ -24,13 +24,12 @@ void send_directory(Request& request, const Attributes& attributes, NodeId node_
     context.directory_nodes.remove_references(node_id, 1);
 }
 
-void reply_with_directory(Request& request, const Attributes& attributes, NodeId node_id) {
+Task<> reply_with_directory(Request& request, const Attributes& attributes, NodeId node_id) {
   MountContext& context = request.get_context();
   if (!request.has_replied()) context.walks.enter_directory(request.get_thread_id(), node_id, attributes);
-  send_directory(
-      request,
-      context.directory_nodes.record_attributes(node_id, attributes, request.get_directory_record_count()),
-      node_id);
+  context.directory_nodes.record_attributes(node_id, attributes, request.get_directory_record_count());
+  co_await context.walks.wait_for_checks(node_id);
+  send_directory(request, *context.directory_nodes.find_attributes(node_id), node_id);
 }
 
 void reply_with_cached_directory(Request& request, const Attributes& attributes, std::string_view name) {
@@ -53,7 +52,7 @@ Task<bool> reply_with_moved_directory(Request& request, const Attributes& attrib
   if (!node_id || request.has_replied()) co_return false;
   nodes.begin_move(*node_id, {request.get_node_id(), name});
   request.get_context().moving_node_ids.insert(request.get_thread_id(), *node_id);
-  reply_with_directory(request, attributes, *node_id);
+  co_await reply_with_directory(request, attributes, *node_id);
   co_return true;
 }
 
@@ -62,7 +61,7 @@ Task<Status> reply_with_entry(Request& request, const std::string& name, Result<
   Attributes& attributes = reply->attributes;
   MountContext& context = request.get_context();
   if (attributes.type == FileType::kDirectory) {
-    reply_with_directory(
+    co_await reply_with_directory(
         request, attributes,
         context.directory_nodes.add_reference({request.get_node_id(), name}, attributes.inode_id));
     co_return {};
@@ -135,7 +134,7 @@ Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry) {
   if (!request.has_replied()) context.retries.insert(request.get_thread_id(), retry);
   RIDGE_CO_TRY(status);
   if (!is_directory) co_return co_await reply_with_entry(request, link.name, std::move(reply));
-  reply_with_directory(request, reply->attributes, retry.directory_node_id);
+  co_await reply_with_directory(request, reply->attributes, retry.directory_node_id);
   co_return {};
 }
 

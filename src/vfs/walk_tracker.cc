@@ -283,6 +283,20 @@ void WalkTracker::enter_directory(pid_t thread_id, NodeId node_id, const Attribu
   walk.stage = admits_caller(walk, walk.name_index, attributes) ? Stage::kEntered : Stage::kUnknown;
 }
 
+Task<> WalkTracker::wait_for_checks(NodeId node_id) {
+  if (!nodes_.find_pending_change(node_id) || RIDGE_IS_BUG_PLANTED("new-mode-overtakes-cached-walk"))
+    co_return;
+  std::vector<pid_t> thread_ids;
+  for (const auto& [thread_id, state] : states_) {
+    const Walk& walk = state.walk;
+    const bool is_unvalidated = walk.needs_validation || walk.source;
+    if (is_unvalidated && (walk.node_id == node_id || walk.source_node_id == node_id))
+      thread_ids.push_back(thread_id);
+  }
+  std::ranges::sort(thread_ids);
+  co_await inspector_.wait_for_preempted_threads(std::move(thread_ids));
+}
+
 void WalkTracker::exclude_retry(pid_t thread_id) {
   ThreadState& state = get_state(thread_id);
   if (state.next_exclusion == Exclusion::kNone) state.next_exclusion = Exclusion::kRetry;

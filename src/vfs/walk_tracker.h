@@ -74,6 +74,10 @@ class WalkTracker {
   // For an opendir. Returns the attributes if the lookup of the same call has shown that the caller may read.
   std::optional<Attributes> take_opened_directory(Thread thread);
 
+  // Call it before a reply with a directory's recorded attributes. If their permissions are new, it waits for
+  // the threads that have got the old ones from memory. They could be refused on a path that no shard has
+  // validated.
+  Task<> wait_for_checks(NodeId node_id);
   // Call it when the thread gets ESTALE. The kernel repeats a call only once.
   void exclude_retry(pid_t thread_id);
 

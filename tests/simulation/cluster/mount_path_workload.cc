@@ -186,8 +186,9 @@ class PathWorkload final : public MountWorkload {
     co_await tree_changed_.wait_for(get_random_duration(0s, max_think_time_));
     const std::shared_ptr<Tree> tree = draw_element(trees_);
     if (tree->history.may_change() && draw_boolean(0.15)) {
-      co_await change_tree(tree, draw_change(*tree, draw_boolean(0.6)),
-                           std::bind_front(change_through_mount, std::ref(thread)));
+      const TreeChange change = draw_change(*tree, draw_boolean(0.6));
+      co_await change_tree(tree, change, std::bind_front(change_through_mount, std::ref(thread)));
+      if (change.kind == kCreate) co_await rename_new_file(thread, tree, change.path);
     } else {
       co_await check_walk(thread, mount, *tree);
     }
@@ -224,6 +225,15 @@ class PathWorkload final : public MountWorkload {
     tree_changed_.notify_all();
   }
 
+  // As a checkpoint does. The mount has never seen the new name.
+  Task<> rename_new_file(kernel::Thread& thread, std::shared_ptr<Tree> tree, TreePath path) {
+    co_await sleep_for(get_random_duration(0s, max_think_time_));
+    TreeChange change{kRename, path, path};
+    change.new_path.back() = fmt::format("result-{}", result_count_++);
+    if (tree->history.may_change())
+      co_await change_tree(tree, change, std::bind_front(change_through_mount, std::ref(thread)));
+  }
+
   static Task<> check_walk(kernel::Thread& thread, const MountState& mount, const Tree& tree) {
     const TreePath path = draw_recent_path(tree);
     const bool is_root = draw_boolean(0.4);
@@ -246,6 +256,7 @@ class PathWorkload final : public MountWorkload {
   Duration max_think_time_;
   std::array<std::shared_ptr<Tree>, 2> trees_;
   uint64_t tree_count_ = 0;
+  uint64_t result_count_ = 0;
   Condition tree_changed_;
 };
 
