@@ -8,6 +8,8 @@
 namespace ridge {
 namespace {
 
+constexpr int kMaxRoundPeriodCount = 2;
+
 struct ContentHolderRecord {
   Duration wait_period{};
   bool is_user_key = false;
@@ -88,23 +90,56 @@ void ContentLeaseTable::send_recalls(SessionId session_id, InodeId inode_id) {
 }
 
 void ContentLeaseTable::recall_leases(InodeId inode_id, ContentChange change, const RequestHeader* header) {
+  const SessionId writer_id = header == nullptr ? SessionId{} : header->session_id;
+  if (const auto rounds = rounds_.find(inode_id); rounds != rounds_.end()) {
+    RIDGE_RECORD_BRANCH("content recall deferred to the next round");
+    std::shared_ptr<RecallRound>& next = rounds->second.next;
+    if (!next) next = std::make_shared<RecallRound>(change, writer_id);
+    next->change = std::max(next->change, change);
+    if (next->writer_id != writer_id) next->writer_id = {};
+  } else if (send_round(inode_id, {change, writer_id})) {
+    rounds_[inode_id].current = std::make_shared<RecallRound>(change, writer_id);
+    tasks_.spawn(run_rounds(inode_id));
+  }
+  if (header != nullptr && (!invalidations_.empty() || !rounds_.empty()))
+    invalidated_inode_ids_.push_back(inode_id);
+}
+
+bool ContentLeaseTable::send_round(InodeId inode_id, const RecallRound& round) {
   std::vector<SessionId> session_ids;
-  std::ranges::copy((change == ContentChange::kBytes ? page_leases_ : opens_).list_sessions(inode_id),
-                    std::back_inserter(session_ids));
+  std::ranges::remove_copy(
+      (round.change == ContentChange::kBytes ? page_leases_ : opens_).list_sessions(inode_id),
+      std::back_inserter(session_ids), round.writer_id);
   for (const SessionId session_id : session_ids) {
-    if (header != nullptr && session_id == header->session_id) continue;
     remove_page_lease(inode_id, session_id);
     send_recalls(session_id, inode_id);
   }
-  if (header != nullptr && !invalidations_.empty()) invalidated_inode_ids_.push_back(inode_id);
+  return !session_ids.empty();
+}
+
+Task<> ContentLeaseTable::run_rounds(InodeId inode_id) {
+  co_await yield_now();  // The caller's transaction ends first.
+  while (true) {
+    // A slow holder must not delay the recalls of the others for long.
+    const bool is_complete = co_await with_timeout(kMaxRoundPeriodCount * holders_.get_wait_period(),
+                                                   wait_for_holders(inode_id, SessionId{}));
+    FileRounds& rounds = rounds_.at(inode_id);
+    rounds.current->is_complete = is_complete;
+    rounds.current->ended.set();
+    rounds.current = std::exchange(rounds.next, nullptr);
+    if (!rounds.current) break;
+    send_round(inode_id, *rounds.current);
+  }
+  rounds_.erase(inode_id);
 }
 
 std::vector<ContentLeaseTable::Invalidation> ContentLeaseTable::list_pending_invalidations(
-    InodeId inode_id, SessionId writer_id) const {
+    InodeId inode_id, SessionId writer_id, size_t max_count) const {
   std::vector<Invalidation> pending;
   for (const InodeId covered_id : {kAllFiles, inode_id}) {
     for (auto entry = invalidations_.lower_bound({covered_id, {}});
-         entry != invalidations_.end() && entry->first.first == covered_id; ++entry) {
+         entry != invalidations_.end() && entry->first.first == covered_id && pending.size() < max_count;
+         ++entry) {
       if (entry->second.holder->session_id != writer_id && entry->second.is_pending())
         pending.push_back(entry->second);
     }
@@ -113,10 +148,23 @@ std::vector<ContentLeaseTable::Invalidation> ContentLeaseTable::list_pending_inv
 }
 
 bool ContentLeaseTable::is_invalidation_pending(InodeId inode_id, SessionId writer_id) const {
-  return !list_pending_invalidations(inode_id, writer_id).empty();
+  const auto rounds = rounds_.find(inode_id);
+  return (rounds != rounds_.end() && rounds->second.next) ||
+         !list_pending_invalidations(inode_id, writer_id, 1).empty();
 }
 
 Task<> ContentLeaseTable::wait_for_invalidation(InodeId inode_id, SessionId writer_id) {
+  if (!is_invalidation_pending(inode_id, writer_id)) co_return;
+  if (const auto rounds = rounds_.find(inode_id); rounds != rounds_.end()) {
+    const bool is_deferred = rounds->second.next && !RIDGE_IS_BUG_PLANTED("save-skips-next-recall-round");
+    const std::shared_ptr<RecallRound> round = is_deferred ? rounds->second.next : rounds->second.current;
+    co_await round->ended.wait();
+    if (round->is_complete) co_return;
+  }
+  co_await wait_for_holders(inode_id, writer_id);
+}
+
+Task<> ContentLeaseTable::wait_for_holders(InodeId inode_id, SessionId writer_id) {
   for (const Invalidation& invalidation : list_pending_invalidations(inode_id, writer_id)) {
     LeaseHolder& holder = *invalidation.holder;
     const bool should_get_answer = invalidation.deadline - get_time() > holders_.get_wait_period();
@@ -132,6 +180,7 @@ ContentLeaseTable::InodeIds ContentLeaseTable::finish_request(bool is_replay) {
   InodeIds inode_ids = std::exchange(invalidated_inode_ids_, {});
   if (!is_replay) return inode_ids;
   // A stored result does not say which inodes it changed.
+  for (const auto& [inode_id, rounds] : rounds_) inode_ids.push_back(inode_id);
   for (const auto& [key, invalidation] : invalidations_) {
     if (invalidation.is_pending() && (inode_ids.empty() || inode_ids.back() != key.first))
       inode_ids.push_back(key.first);

@@ -21,6 +21,9 @@ enum class ContentChange : uint8_t {
 //
 // The lease on the size, mode and owner lasts as long as the open. That on the pages ends with a recall, and
 // the next open of the file renews it.
+//
+// A file's recalls are sent in rounds. All changes during one round share the next, so N concurrent writers
+// cost a few times N recalls.
 class ContentLeaseTable {
  public:
   using InodeIds = absl::InlinedVector<InodeId, 1>;
@@ -65,9 +68,25 @@ class ContentLeaseTable {
     bool is_extensible = false;  // `deadline` does not apply to a holder that has received the recall.
   };
 
+  struct RecallRound {
+    ContentChange change = ContentChange::kBytes;
+    SessionId writer_id{};  // If not zero, this session has made all of the round's changes.
+    Event ended;
+    bool is_complete = false;  // No invalidation from before its start is pending. Otherwise it timed out.
+  };
+  struct FileRounds {
+    std::shared_ptr<RecallRound> current;
+    std::shared_ptr<RecallRound> next;  // Null if no change has followed the start of `current`.
+  };
+
   void load_holders(Transaction& transaction);
   void send_recalls(SessionId session_id, InodeId inode_id);
-  std::vector<Invalidation> list_pending_invalidations(InodeId inode_id, SessionId writer_id) const;
+  // Returns false if no other session than the round's writer has a lease.
+  bool send_round(InodeId inode_id, const RecallRound& round);
+  Task<> run_rounds(InodeId inode_id);
+  std::vector<Invalidation> list_pending_invalidations(InodeId inode_id, SessionId writer_id,
+                                                       size_t max_count = SIZE_MAX) const;
+  Task<> wait_for_holders(InodeId inode_id, SessionId writer_id);
 
   Leadership& leadership_;
   HolderTable& holders_;
@@ -76,7 +95,9 @@ class ContentLeaseTable {
   OpenTable page_leases_;  // A subset of `opens_`.
   // The last one of each file and holder. Those of kAllFiles apply to every file.
   absl::btree_map<std::pair<InodeId, HolderKey>, Invalidation> invalidations_;
+  absl::btree_map<InodeId, FileRounds> rounds_;
   InodeIds invalidated_inode_ids_;  // Of the present request.
+  TaskGroup tasks_;
 };
 
 }  // namespace ridge

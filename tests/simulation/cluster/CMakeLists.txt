@@ -143,6 +143,7 @@ ridge_add_planted_bug_test(restored-replica-votes-for-old-disk "disk of an earli
 ridge_add_planted_bug_test(restored-root-accepts-keys "accepts a revoked key")
 ridge_add_planted_bug_test(retry-applied-twice "already committed|wrong names|duplicate effect" --fault reset-connections)
 ridge_add_planted_bug_test(flag-ignores-replacement "false flag: the new contents")
+ridge_add_planted_bug_test(save-skips-next-recall-round "stale page" --page-cache-only)
 ridge_add_planted_bug_test(seal-with-prepared-changes "backup diff omits")
 ridge_add_planted_bug_test(shared-lock-not-confirmed "shared lock of an ended client")
 ridge_add_planted_bug_test(spare-follower-counts-as-durable "stale read|wrong names" --fault isolate-leader)

@@ -34,6 +34,11 @@ class ContentLeasing : public ClientFixture, private ExternalCache {
     return client->put_file(root_user, links.back(), to_chain(make_random_data(size)));
   }
 
+  Task<> extend_file(uint64_t size) {
+    CO_ASSERT_OK(co_await client->set_attributes(root_user, inode_id, {.size = size}));
+    EXPECT_GE(cached_size, size);
+  }
+
   Task<> cache_pages() {
     should_cache_pages_ = true;
     EXPECT_TRUE(co_await wait_until([this] { return !should_cache_pages_; }, 60s));
@@ -125,6 +130,14 @@ SIMULATION_TEST_F(ContentLeasing, OverwriteRecallsOnlyAMountThatHasCachedPagesSi
     CO_ASSERT_OK(co_await put_bytes(8));
     EXPECT_FALSE(cached_page_ids.contains(inode_id));
   }
+}
+
+SIMULATION_TEST_F(ContentLeasing, ConcurrentSavesShareTheirRecalls) {
+  CO_ASSERT_OK(co_await start_with_files());
+  TaskGroup saves;
+  for (uint64_t size = 1; size <= 50; ++size, co_await sleep_for(2ms)) saves.spawn(extend_file(size));
+  co_await saves.join();
+  EXPECT_EQ(drop_count, 2);
 }
 
 SIMULATION_TEST_F(ContentLeasing, OverwriteThatClearsASetIdBitWaitsForTheRefresh) {
