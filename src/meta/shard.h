@@ -160,7 +160,7 @@ class Shard {
   FenceChecker fence_checker_{id_, connection_, options_.session_timeout};
   OpenTable opens_;
   FileReadTable file_reads_;
-  LeaseTable leases_{leadership_, options_, opens_};
+  LeaseTable leases_{leadership_, connection_, options_, opens_};
   InodeTable inodes_{leases_};
   std::unique_ptr<IntentLocks> intent_locks_;
   std::unique_ptr<AncestorChecker> ancestor_checker_;

@@ -39,7 +39,8 @@ class ShardService final : public LeaderService {
     service_.add_handler(this, &ShardService::handle_report_close);
     service_.add_handler(this, &ShardService::handle_get_minimum_issue_time);
     service_.add_handler(&shard_.get_leases(), &LeaseTable::poll_recalls);
-    service_.add_handler(&shard_.get_leases(), &LeaseTable::renew_leases);
+    service_.add_handler(this, &ShardService::handle_renew_leases);
+    service_.add_handler(&shard_.get_leases().get_delegations(), &DelegationTable::handle_end_delegation);
     service_.add_handler(this, &ShardService::handle_wait_for_invalidation);
     service_.add_handler(this, &ShardService::handle_lease_range);
     service_.add_handler(this, &ShardService::handle_release_ranges);
@@ -103,6 +104,12 @@ class ShardService final : public LeaderService {
     };
     co_return co_await shard_.run_read<GetIncarnationReply>(identity, request.header, InodeId{},
                                                             get_incarnation);
+  }
+
+  Task<Result<LeaseGrant>> handle_renew_leases(const Identity& identity, RenewLeasesRequest request) {
+    // Only the end of its session ends the delegation of a client that is dead.
+    if (!shard_.is_session_alive(request.session_id)) request.renewal_shard_id = {};
+    return shard_.get_leases().renew_leases(identity, request);
   }
 
   Task<Result<EmptyReply>> handle_wait_for_invalidation(const Identity& identity,

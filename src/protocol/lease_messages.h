@@ -10,6 +10,10 @@
 // ending it takes time and further reads. So it delays only the reply to the change, and not other readers.
 // After a recall it covers only the size, mode and owner, until the holder opens the file again.
 //
+// A client renews its content leases on one shard, its renewal shard, and delegates the others to that. It
+// neither renews nor polls a delegated shard. To recall a lease, such a shard first ends the delegation
+// through the renewal shard, which tells the client, and says how long the client may still be valid.
+//
 // An exclusive lease lets its holder defer creates in a directory. A conflicting request runs only once the
 // holder has sent them, or has been silent for too long. No stored state depends on that wait: a late create
 // is checked like any other.
@@ -46,7 +50,8 @@ enum class LeaseKind : uint8_t {
   kContents,      // No other session changes the contents of a file that the session has open.
   kExclusive,     // No other session reads or changes the directory's names, and nobody lists, changes or
                   // removes it.
-  kRanges,  // Only in a recall: the session commits the file's leased writes, and loses its range leases.
+  kRanges,      // Only in a recall: the session commits the file's leased writes, and loses its range leases.
+  kDelegation,  // Only in a recall: the shard of `inode_id` has ended its delegation to the recalling shard.
 };
 
 // For a directory it covers the partition on the granting shard.
@@ -68,6 +73,7 @@ struct LeaseGrant {
   Duration validity_period{};
   bool covers_inode = false;  // LeaseKind::kInode, for the inode of the reply.
   bool covers_name = false;   // LeaseKind::kPresentNames, for the directory of the request.
+  bool is_delegated = false;  // To RenewLeasesRequest::renewal_shard_id.
 };
 
 struct PollRecallsReply {
@@ -111,6 +117,26 @@ struct RenewLeasesRequest {
   // Takes or extends the content leases of the session's open files instead. The first such request of a
   // holder causes a recall of kAllFiles.
   bool is_for_contents = false;
+  // With the present `holder_id` and a higher `request_number` than before, such a request also ends a
+  // delegation, or asks for one if `renewal_shard_id` is not zero.
+  uint64_t holder_id = 0;
+  uint64_t request_number = 0;
+  ShardId renewal_shard_id{};
+};
+
+struct EndDelegationReply {
+  Duration wait_period{};  // The renewals that precede the recall have expired after this time.
+};
+
+// Makes a renewal shard recall LeaseKind::kDelegation. Safe to retry.
+struct EndDelegationRequest {
+  static constexpr MethodId kMethod = 442;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = EndDelegationReply;
+
+  SessionId session_id{};
+  uint64_t key_id = 0;
+  ShardId delegated_shard_id{};
 };
 
 // Follows a mutation whose reply has `is_invalidation_pending`. Returns once the other sessions' content

@@ -6,6 +6,11 @@ namespace ridge {
 namespace {
 
 constexpr int kRenewalPeriodCount = 2;
+// A recall costs a delegated shard several more messages, so a shard that has just needed one is not
+// delegated.
+constexpr int kDelegationBackoffPeriodCount = RIDGE_STEP_SIZE(25);
+// After this time without an open file, a delegation ends, so that the shard can forget the holder.
+constexpr int kIdleDelegationPeriodCount = 75;
 constexpr Duration kRetryDelay = 1s;
 
 }  // namespace
@@ -94,16 +99,37 @@ Task<Status> ContentLeases::lease_pages(InodeId inode_id) {
   co_return {};
 }
 
+uint64_t ContentLeases::get_renewal_count() const {
+  uint64_t count = 0;
+  for (const auto& [shard_id, shard] : shards_) count += shard->renewal_count;
+  return count;
+}
+
+TimePoint ContentLeases::ShardState::get_late_renewal_time() const {
+  if (valid_until == TimePoint::min()) return valid_until;
+  return valid_until - (kContentValidityPeriodCount - kRenewalPeriodCount) * period / 2;
+}
+
+Task<> ContentLeases::wait_until_renewal_is_due(ShardState& shard, TimePoint next_renewal_time) {
+  while (shard.is_delegated && get_time() < shard.get_late_renewal_time())
+    co_await shard.changed.wait_until(shard.get_late_renewal_time());
+  if (shard.is_delegated) end_delegation(shard);
+  while (!shard.is_renewal_requested && get_time() < next_renewal_time)
+    co_await shard.changed.wait_until(next_renewal_time);
+  while (!shard.is_renewal_requested && !shard.is_used && shard.files.empty() &&
+         (&shard != renewal_shard_ || delegated_shard_count_ == 0))
+    co_await shard.changed.wait();
+}
+
 Task<> ContentLeases::renew_leases(ShardState& shard) {
   for (TimePoint next_renewal_time = TimePoint::min();;) {
-    while (!shard.is_renewal_requested && get_time() < next_renewal_time)
-      co_await shard.changed.wait_until(next_renewal_time);
-    while (!shard.is_renewal_requested && !shard.is_used && shard.files.empty())
-      co_await shard.changed.wait();
+    co_await wait_until_renewal_is_due(shard, next_renewal_time);
+    const ShardId renewal_shard_id = select_renewal_shard(shard);
+    const uint64_t delegation_epoch = shard.delegation_epoch;
     shard.is_renewal_requested = shard.is_used = false;
     shard.stored_until = TimePoint::max();
     const Result<LeaseCache::ContentValidity> validity =
-        co_await leases_.renew_content_leases(shard.shard_id);
+        co_await leases_.renew_content_leases(shard.shard_id, renewal_shard_id);
     // The shard does not recall the lease of a file that it does not know to be open.
     while (validity && shard.reopening_file_count > 0) co_await shard.changed.wait();
     shard.renewal_status = validity ? Status() : validity.error();
@@ -112,10 +138,77 @@ Task<> ContentLeases::renew_leases(ShardState& shard) {
     next_renewal_time = get_time() + kRetryDelay;
     if (!validity) continue;
     check_expiry(shard);
+    shard.period = validity->period;
     shard.valid_until = validity->start_time + kContentValidityPeriodCount * validity->period;
     shard.stored_until = validity->stored_until;
     next_renewal_time = validity->start_time + kRenewalPeriodCount * validity->period;
+    if (&shard == renewal_shard_) extend_delegated_shards();
+    if (!validity->is_delegated) continue;
+    if (shard.delegation_epoch == delegation_epoch) {
+      begin_delegation(shard);
+    } else {
+      // The shard must learn that the delegation is not used.
+      shard.next_delegation_time = get_time() + kDelegationBackoffPeriodCount * shard.period;
+      shard.is_renewal_requested = true;
+    }
   }
+}
+
+ShardId ContentLeases::select_renewal_shard(ShardState& shard) {
+  const TimePoint now = get_time();
+  if (renewal_shard_ == nullptr) renewal_shard_ = &shard;
+  if (renewal_shard_ == &shard) return {};
+  if (now >= renewal_shard_->get_late_renewal_time()) {
+    end_dependent_delegations(*renewal_shard_);
+    renewal_shard_ = &shard;
+    return {};
+  }
+  const bool is_quiet = now >= shard.next_delegation_time && shard.unfinished_recalls.empty() &&
+                        shard.unfinished_range_recalls.empty();
+  return is_quiet && (shard.is_used || !shard.files.empty()) ? renewal_shard_->shard_id : ShardId{};
+}
+
+void ContentLeases::begin_delegation(ShardState& shard) {
+  shard.is_delegated = true;
+  shard.stored_until = TimePoint::max();
+  shard.last_use_time = get_time();
+  if (++delegated_shard_count_ == 1) renewal_shard_->changed.notify_all();
+  leases_.suspend_content_polling(shard.shard_id);
+}
+
+void ContentLeases::extend_delegated_shards() {
+  if (delegated_shard_count_ == 0) return;
+  const TimePoint now = get_time();
+  for (const auto& [shard_id, shard] : shards_) {
+    if (!shard->is_delegated) continue;
+    if (std::exchange(shard->is_used, false) || !shard->files.empty()) shard->last_use_time = now;
+    // RangeLeases assumes that the session has not expired while the content leases are valid.
+    if (now >= shard->last_use_time + kIdleDelegationPeriodCount * shard->period ||
+        now >= shard->get_late_renewal_time() || caller_.may_lose_session(shard_id)) {
+      end_delegation(*shard);
+    } else {
+      shard->valid_until = std::max(shard->valid_until, renewal_shard_->valid_until);
+    }
+  }
+}
+
+void ContentLeases::end_delegation(ShardState& shard) {
+  ++shard.delegation_epoch;
+  if (!std::exchange(shard.is_delegated, false)) return;
+  --delegated_shard_count_;
+  shard.next_delegation_time = get_time() + kDelegationBackoffPeriodCount * shard.period;
+  shard.is_renewal_requested = true;
+  shard.changed.notify_all();
+}
+
+void ContentLeases::end_dependent_delegations(ShardState& shard) {
+  end_delegation(shard);
+  if (&shard != renewal_shard_) return;
+  for (const auto& [shard_id, other_shard] : shards_) end_delegation(*other_shard);
+}
+
+void ContentLeases::handle_delegation_recall(ShardId delegated_shard_id) {
+  if (ShardState* shard = find_shard(delegated_shard_id)) end_delegation(*shard);
 }
 
 Task<> ContentLeases::expire_leases(ShardState& shard) {
@@ -135,7 +228,9 @@ void ContentLeases::check_expiry(ShardState& shard) {
 
 void ContentLeases::handle_lost_holder(ShardId shard_id) {
   ShardState* shard = find_shard(shard_id);
-  if (shard == nullptr || get_time() >= shard->stored_until) return;
+  if (shard == nullptr) return;
+  end_dependent_delegations(*shard);
+  if (get_time() >= shard->stored_until) return;
   shard->is_renewal_requested = true;
   shard->changed.notify_all();
 }
@@ -144,12 +239,17 @@ void ContentLeases::handle_recall(ShardId shard_id, ContentRecall recall) {
   ShardState* shard = find_shard(shard_id);
   if (shard == nullptr) return;
   ++recall_count_;
+  if (recall.inode_id == kAllFiles) end_dependent_delegations(*shard);
+  end_delegation(*shard);
   if (recall.inode_id == kAllFiles ? shard->files.empty() : !shard->files.contains(recall.inode_id)) return;
   tasks_.spawn(finish_recall(*shard, recall));
 }
 
 void ContentLeases::handle_range_recall(ShardId shard_id, ContentRecall recall) {
-  if (ShardState* shard = find_shard(shard_id)) tasks_.spawn(finish_range_recall(*shard, recall));
+  ShardState* shard = find_shard(shard_id);
+  if (shard == nullptr) return;
+  end_delegation(*shard);
+  tasks_.spawn(finish_range_recall(*shard, recall));
 }
 
 std::vector<ContentRecall> ContentLeases::list_unfinished_recalls(ShardId shard_id, LeaseKind kind) {

@@ -48,6 +48,7 @@ class ContentLeases final : private ContentRecallHandler {
   // drop_pages() covers the read.
   Task<Status> lease_pages(InodeId inode_id);
   TimePoint get_expiry_time(InodeId inode_id) { return get_shard(get_shard_id(inode_id)).valid_until; }
+  uint64_t get_renewal_count() const;  // Of all shards.
   RangeLeases& get_range_leases() { return range_leases_; }
 
  private:
@@ -62,6 +63,9 @@ class ContentLeases final : private ContentRecallHandler {
     Semaphore refresh_mutex{1};
   };
   struct ShardState {
+    // From then on a renewal that has not succeeded is late, and the delegated shards renew themselves.
+    TimePoint get_late_renewal_time() const;
+
     ShardId shard_id{};
     absl::btree_map<InodeId, std::shared_ptr<File>> files;
     absl::btree_multiset<ContentRecall> unfinished_recalls;
@@ -74,6 +78,11 @@ class ContentLeases final : private ContentRecallHandler {
     bool is_renewal_requested = false;
     uint64_t renewal_count = 0;
     Status renewal_status;
+    Duration period{};
+    bool is_delegated = false;      // Each renewal of `renewal_shard_` extends `valid_until`.
+    uint64_t delegation_epoch = 0;  // Rises with each event that ends a delegation, also one in flight.
+    TimePoint next_delegation_time = TimePoint::min();
+    TimePoint last_use_time;
     Condition changed;
     TaskGroup maintenance;
   };
@@ -82,10 +91,19 @@ class ContentLeases final : private ContentRecallHandler {
   void handle_range_recall(ShardId shard_id, ContentRecall recall) override;
   std::vector<ContentRecall> list_unfinished_recalls(ShardId shard_id, LeaseKind kind) override;
   void handle_lost_holder(ShardId shard_id) override;
+  void handle_delegation_recall(ShardId delegated_shard_id) override;
 
   ShardState* find_shard(ShardId shard_id);
   ShardState& get_shard(ShardId shard_id);
+  Task<> wait_until_renewal_is_due(ShardState& shard, TimePoint next_renewal_time);
   Task<> renew_leases(ShardState& shard);
+  // Returns the shard to which `shard` should be delegated, or zero.
+  ShardId select_renewal_shard(ShardState& shard);
+  void begin_delegation(ShardState& shard);
+  void extend_delegated_shards();
+  void end_delegation(ShardState& shard);
+  // For a shard whose holder has changed or was recalled entirely.
+  void end_dependent_delegations(ShardState& shard);
   Task<> expire_leases(ShardState& shard);
   void check_expiry(ShardState& shard);
   Task<> remove_writable_file(InodeId inode_id);
@@ -104,6 +122,8 @@ class ContentLeases final : private ContentRecallHandler {
   uint64_t recall_count_ = 0;
   Semaphore reopen_permits_{256};
   absl::btree_map<ShardId, std::unique_ptr<ShardState>> shards_;
+  ShardState* renewal_shard_ = nullptr;
+  size_t delegated_shard_count_ = 0;
   TaskGroup tasks_;
 };
 

@@ -128,8 +128,11 @@ LeaseCache::RequestStamp LeaseCache::stamp_request(ShardId shard_id) {
     shard.renewal.spawn(renew_leases(shard));
   }
   // The request may renew the holder, and the shard then waits for its recalls, so polling must continue.
-  shard.last_end_time =
-      std::max(shard.last_end_time, get_time() + kLeaseLifetimePeriodCount * shard.validity_period);
+  if (is_enabled_) {
+    shard.last_end_time =
+        std::max(shard.last_end_time, get_time() + kLeaseLifetimePeriodCount * shard.validity_period);
+    shard.polling_extended.notify_all();
+  }
   // Late in the period a request is confirmed, so that it renews the holder.
   return {shard_id,
           shard.holder_change_count,
@@ -192,6 +195,7 @@ std::optional<TimePoint> LeaseCache::accept_grant(const RequestStamp& stamp, con
   // holder of an exclusive lease as for that of a content lease.
   const int period_count = should_lease_exclusively_ ? kContentPollingPeriodCount : kLeaseLifetimePeriodCount;
   shard.last_end_time = std::max(shard.last_end_time, get_time() + period_count * grant.validity_period);
+  shard.polling_extended.notify_all();
   if (shard.polling.size() == 0) shard.polling.spawn(poll_recalls(shard));
   if (grant.recall_sequence < shard.recall_sequence) return std::nullopt;
   return end_time;
@@ -302,7 +306,8 @@ void LeaseCache::set_holder(ShardLeases& shard, uint64_t holder_id) {
   ++shard.holder_change_count;
   shard.exclusive_releases.cancel_all();
   shard.exclusive_recalls.clear();
-  shard.valid_until = shard.last_end_time = TimePoint::min();
+  shard.valid_until = shard.last_end_time = shard.content_polling_end_time = TimePoint::min();
+  shard.is_content_polling_suspended = false;
   shard.recalls_received.notify_all();
   if (content_handler_ == nullptr) return;
   if (holder_id == 0) {
@@ -352,6 +357,9 @@ void LeaseCache::process_recall(ShardLeases& shard, LeaseKey key) {
       if (content_handler_ != nullptr)
         content_handler_->handle_range_recall(shard.shard_id, {key.inode_id, shard.recall_sequence});
       break;
+    case LeaseKind::kDelegation:
+      if (content_handler_ != nullptr) content_handler_->handle_delegation_recall(get_shard_id(key.inode_id));
+      break;
     case LeaseKind::kContents:
       if (key.inode_id == kAllFiles) shard.inodes.clear();
       if (content_handler_ != nullptr)
@@ -385,29 +393,63 @@ Task<> LeaseCache::send_finished_recalls(ShardLeases& shard) {
     std::ignore = co_await acknowledge_recalls(shard, /*should_wait=*/false);
 }
 
-Task<Result<LeaseCache::ContentValidity>> LeaseCache::renew_content_leases(ShardId shard_id) {
+void LeaseCache::set_content_recall_handler(ContentRecallHandler* handler) {
+  content_handler_ = handler;
+  for (const auto& [shard_id, shard] : shards_) {
+    if (shard->is_content_polling_suspended) resume_content_polling(*shard);
+  }
+}
+
+void LeaseCache::suspend_content_polling(ShardId shard_id) {
+  ShardLeases& shard = get_shard(shard_id);
+  shard.is_content_polling_suspended = true;
+  shard.content_polling_end_time = TimePoint::min();
+  if (get_time() < shard.last_end_time) return;
+  // A poll in flight costs pings.
+  shard.polling.cancel_all();
+  shard.polling.spawn(poll_recalls(shard));
+}
+
+void LeaseCache::resume_content_polling(ShardLeases& shard) {
+  shard.is_content_polling_suspended = false;
+  shard.content_polling_end_time = get_time() + kContentPollingPeriodCount * shard.validity_period;
+  shard.polling_extended.notify_all();
+}
+
+Task<Result<LeaseCache::ContentValidity>> LeaseCache::renew_content_leases(ShardId shard_id,
+                                                                           ShardId renewal_shard_id) {
   ShardLeases& shard = get_shard(shard_id);
   while (true) {
     RequestStamp stamp = stamp_request(shard_id);
-    RIDGE_CO_ASSIGN(
-        const LeaseGrant grant,
-        co_await caller_.get_connection().call_shard(
-            shard_id, RenewLeasesRequest{.session_id = caller_.get_session_id(), .is_for_contents = true}));
+    resume_content_polling(shard);
+    const RenewLeasesRequest request{.session_id = caller_.get_session_id(),
+                                     .is_for_contents = true,
+                                     .holder_id = shard.holder_id,
+                                     .request_number = ++last_request_number_,
+                                     .renewal_shard_id = renewal_shard_id};
+    RIDGE_CO_ASSIGN(const LeaseGrant grant, co_await caller_.get_connection().call_shard(shard_id, request));
     stamp.valid_holder_id = grant.holder_id;  // The grant does not extend the other leases.
+    const TimePoint last_end_time = shard.last_end_time;
     accept_grant(stamp, grant);
-    const TimePoint stored_until = get_time() + kContentPollingPeriodCount * grant.validity_period;
-    shard.last_end_time = std::max(shard.last_end_time, stored_until);
+    shard.last_end_time = last_end_time;
+    resume_content_polling(shard);
+    const TimePoint stored_until = shard.content_polling_end_time;
     while (shard.holder_id == grant.holder_id && shard.recall_sequence < grant.recall_sequence)
       co_await shard.recalls_received.wait();
     if (shard.holder_id == grant.holder_id)
-      co_return ContentValidity{stamp.send_time, grant.validity_period, stored_until};
+      co_return ContentValidity{stamp.send_time, grant.validity_period, stored_until, grant.is_delegated};
   }
 }
 
 Task<> LeaseCache::poll_recalls(ShardLeases& shard) {
   // The caller is inserting, so the entries must not be dropped yet.
   co_await yield_now();
-  while (get_time() < shard.last_end_time) {
+  while (true) {
+    if (get_time() >= std::max(shard.last_end_time, shard.content_polling_end_time)) {
+      if (!shard.is_content_polling_suspended) break;
+      co_await shard.polling_extended.wait();
+      continue;
+    }
     const Result<PollRecallsReply> reply = co_await acknowledge_recalls(shard, /*should_wait=*/true);
     // A poll can outlast `shard_timeout`. The shard still counts the holder as valid, and would wait for it.
     if (reply.has_error_code(ErrorCode::kTimeout)) continue;

@@ -26,6 +26,7 @@ class ContentRecallHandler {
   virtual std::vector<ContentRecall> list_unfinished_recalls(ShardId shard_id, LeaseKind kind) = 0;
   // The shard no longer knows the holder, and may have a new leader that waits for a renewal.
   virtual void handle_lost_holder(ShardId shard_id) = 0;
+  virtual void handle_delegation_recall(ShardId delegated_shard_id) = 0;
 };
 
 // The names and inodes that a client holds leases on (protocol/lease_messages.h). What a find function
@@ -119,11 +120,14 @@ class LeaseCache {
     TimePoint start_time;
     Duration period{};
     TimePoint stored_until;  // Until then a new leader may wait for this client.
+    bool is_delegated = false;
   };
   // `handler` may be null.
-  void set_content_recall_handler(ContentRecallHandler* handler) { content_handler_ = handler; }
+  void set_content_recall_handler(ContentRecallHandler* handler);
   // Returns once the handler has received the recalls that the shard had sent before the renewal.
-  Task<Result<ContentValidity>> renew_content_leases(ShardId shard_id);
+  Task<Result<ContentValidity>> renew_content_leases(ShardId shard_id, ShardId renewal_shard_id);
+  // Until the next renew_content_leases(), the shard is polled only for the other kinds of leases.
+  void suspend_content_polling(ShardId shard_id);
   void report_finished_recalls(ShardId shard_id);
 
  private:
@@ -158,6 +162,9 @@ class LeaseCache {
     TimePoint valid_until = TimePoint::min();
     WallTime valid_until_wall_time;
     TimePoint last_end_time = TimePoint::min();
+    TimePoint content_polling_end_time = TimePoint::min();
+    bool is_content_polling_suspended = false;  // The holder is kept, even while it is not polled.
+    Condition polling_extended;
     absl::node_hash_map<InodeId, CachedInode> inodes;
     absl::flat_hash_map<InodeId, PresentNames> present_names;
     absl::flat_hash_map<InodeId, NameSet> name_sets;
@@ -191,6 +198,7 @@ class LeaseCache {
   Task<Result<PollRecallsReply>> acknowledge_recalls(ShardLeases& shard, bool should_wait);
   void process_recall(ShardLeases& shard, LeaseKey key);
   Task<> release_exclusive_lease(ShardLeases& shard, InodeId directory_id);
+  static void resume_content_polling(ShardLeases& shard);
   Task<> poll_recalls(ShardLeases& shard);
   Task<> send_finished_recalls(ShardLeases& shard);
   Task<> renew_leases(ShardLeases& shard);

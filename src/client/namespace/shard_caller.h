@@ -89,6 +89,8 @@ class ShardCaller {
   // Call it after an unlink. If the cluster needs the space, the shards learn sooner which files are closed.
   void expedite_close_reports();
   bool is_open(InodeId inode_id) const { return open_reference_counts_.contains(inode_id); }
+  // True if the shard's leader has answered none of the last few keep-alives.
+  bool may_lose_session(ShardId shard_id) { return get_shard_session(shard_id).unanswered_report_count > 2; }
   // Includes the shard in keep-alives and in close(). call_mutation() does this itself.
   void join_shard(ShardId shard_id) { get_shard_session(shard_id); }
 

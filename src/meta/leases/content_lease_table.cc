@@ -13,6 +13,7 @@ constexpr int kMaxRoundPeriodCount = 2;
 struct ContentHolderRecord {
   Duration wait_period{};
   bool is_user_key = false;
+  ShardId renewal_shard_id{};  // If not zero, the holder may be delegated.
 };
 
 std::string make_holder_key(HolderKey key) {
@@ -23,16 +24,22 @@ std::string make_holder_key(HolderKey key) {
 
 TimePoint ContentLeaseTable::Invalidation::get_end_time() const {
   const bool is_received = holder->acknowledged_sequence >= recall.sequence;
-  return std::min(is_received && is_extensible ? TimePoint::max() : deadline, holder->contents_valid_until);
+  return std::min(is_received && is_extensible ? TimePoint::max() : get_deadline(),
+                  holder->get_content_expiry_time());
 }
 
 bool ContentLeaseTable::Invalidation::is_pending() const {
   return get_time() < get_end_time() && !is_acknowledged();
 }
 
-ContentLeaseTable::ContentLeaseTable(Leadership& leadership, HolderTable& holders, const OpenTable& opens,
+ContentLeaseTable::ContentLeaseTable(Leadership& leadership, HolderTable& holders,
+                                     DelegationTable& delegations, const OpenTable& opens,
                                      Condition& maintenance_needed)
-    : leadership_(leadership), holders_(holders), opens_(opens), maintenance_needed_(maintenance_needed) {
+    : leadership_(leadership),
+      holders_(holders),
+      delegations_(delegations),
+      opens_(opens),
+      maintenance_needed_(maintenance_needed) {
   load_holders(*BackgroundTransaction(leadership_));
 }
 
@@ -48,6 +55,8 @@ void ContentLeaseTable::load_holders(Transaction& transaction) {
     const std::shared_ptr<LeaseHolder> holder = holders_.add_holder(key, record.is_user_key);
     holder->has_content_leases = holder->is_stored = true;
     holder->contents_valid_until = get_time() + record.wait_period;
+    if (record.renewal_shard_id != ShardId{} && !RIDGE_IS_BUG_PLANTED("delegation-lost-in-failover"))
+      delegations_.end_earlier_delegation(*holder, record.renewal_shard_id);
     // A client that gets a new holder id acts as if kAllFiles had been recalled.
     holder->unfinished_recalls = {{kAllFiles}};
     if (!RIDGE_IS_BUG_PLANTED("content-leases-lost-in-failover"))
@@ -56,19 +65,23 @@ void ContentLeaseTable::load_holders(Transaction& transaction) {
   for (std::string& key : obsolete_keys) transaction.erase(std::move(key));
 }
 
-void ContentLeaseTable::extend_validity(Transaction& transaction, LeaseHolder& holder) {
+bool ContentLeaseTable::extend_validity(Transaction& transaction, LeaseHolder& holder,
+                                        const RenewLeasesRequest& request) {
   if (!std::exchange(holder.has_content_leases, true))
     holders_.send_recall(holder, {kAllFiles, LeaseKind::kContents});
   const Duration wait_period = (kContentValidityPeriodCount + 1) * holders_.get_wait_period();
-  if (std::exchange(holder.is_stored, true)) {
+  holder.contents_valid_until = get_time() + wait_period;
+  const ShardId stored_shard_id = holder.renewal_shard_id;
+  const bool is_delegated = DelegationTable::update_delegation(holder, request);
+  if (std::exchange(holder.is_stored, true) && holder.renewal_shard_id == stored_shard_id) {
     // The reply then waits until the record is durable.
     transaction.get(make_holder_key(holder.get_key()));
   } else {
     transaction.put(make_holder_key(holder.get_key()),
-                    encode(ContentHolderRecord{wait_period, holder.is_user_key}));
+                    encode(ContentHolderRecord{wait_period, holder.is_user_key, holder.renewal_shard_id}));
     if (holders_.get_holder_count() == 1) maintenance_needed_.notify_all();
   }
-  holder.contents_valid_until = get_time() + wait_period;
+  return is_delegated;
 }
 
 void ContentLeaseTable::erase_stored_holder(Transaction& transaction, LeaseHolder& holder) {
@@ -167,7 +180,7 @@ Task<> ContentLeaseTable::wait_for_invalidation(InodeId inode_id, SessionId writ
 Task<> ContentLeaseTable::wait_for_holders(InodeId inode_id, SessionId writer_id) {
   for (const Invalidation& invalidation : list_pending_invalidations(inode_id, writer_id)) {
     LeaseHolder& holder = *invalidation.holder;
-    const bool should_get_answer = invalidation.deadline - get_time() > holders_.get_wait_period();
+    const bool should_get_answer = invalidation.get_deadline() > get_time() + holders_.get_wait_period();
     while (invalidation.is_pending()) co_await holder.changed.wait_until(invalidation.get_end_time());
     if (!should_get_answer || invalidation.is_acknowledged() || holder.id == 0) continue;
     RIDGE_RECORD_BRANCH("silent content lease holder waited out");

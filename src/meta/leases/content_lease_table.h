@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include "meta/leases/delegation_table.h"
 #include "meta/leases/holder_table.h"
 #include "meta/open_table.h"
 #include "replica/transaction.h"
@@ -30,10 +31,11 @@ class ContentLeaseTable {
 
   // Adds the stored holders to `holders`, in a transaction of its own. `maintenance_needed` is notified when
   // the first holder is stored.
-  ContentLeaseTable(Leadership& leadership, HolderTable& holders, const OpenTable& opens,
-                    Condition& maintenance_needed);
+  ContentLeaseTable(Leadership& leadership, HolderTable& holders, DelegationTable& delegations,
+                    const OpenTable& opens, Condition& maintenance_needed);
 
-  void extend_validity(Transaction& transaction, LeaseHolder& holder);
+  // Returns true if the holder is now delegated, as `request` asks.
+  bool extend_validity(Transaction& transaction, LeaseHolder& holder, const RenewLeasesRequest& request);
   static void erase_stored_holder(Transaction& transaction, LeaseHolder& holder);
 
   void add_page_lease(InodeId inode_id, SessionId session_id) {
@@ -60,6 +62,7 @@ class ContentLeaseTable {
   struct Invalidation {
     bool is_acknowledged() const { return holder->has_finished_recall(recall); }
     bool is_pending() const;
+    TimePoint get_deadline() const { return std::max(deadline, holder->delegated_until); }
     TimePoint get_end_time() const;
 
     std::shared_ptr<LeaseHolder> holder;
@@ -90,6 +93,7 @@ class ContentLeaseTable {
 
   Leadership& leadership_;
   HolderTable& holders_;
+  DelegationTable& delegations_;
   const OpenTable& opens_;
   Condition& maintenance_needed_;
   OpenTable page_leases_;  // A subset of `opens_`.

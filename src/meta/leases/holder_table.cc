@@ -87,6 +87,7 @@ void HolderTable::erase_holders(absl::FunctionRef<bool(LeaseHolder&)> should_era
 }
 
 void HolderTable::send_recall(LeaseHolder& holder, LeaseKey key) {
+  if (holder.is_delegated()) delegated_recall_hook_(holder.get_key());
   holder.recalled_keys.push_back(key);
   holder.changed.notify_all();
   if (holder.recalled_keys.size() > kMaxLeaseCount) remove_holder(holder);
@@ -112,6 +113,7 @@ Result<std::shared_ptr<LeaseHolder>> HolderTable::acknowledge_recalls(
   if (request.request_number > holder->request_number) {
     holder->request_number = request.request_number;
     holder->unfinished_recalls = request.unfinished_recalls;
+    holder->has_unfinished_range_recalls = !request.unfinished_range_recalls.empty();
     on_newest_request(*holder);
   }
   for (; holder->acknowledged_sequence < sequence; ++holder->acknowledged_sequence) {

@@ -6,6 +6,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <deque>
+#include <functional>
 #include <memory>
 #include <ranges>
 
@@ -24,6 +25,8 @@ using HolderKey = std::pair<SessionId, uint64_t>;  // With the id of the session
 struct LeaseHolder {
   HolderKey get_key() const { return {session_id, key_id}; }
   uint64_t get_recall_sequence() const { return acknowledged_sequence + recalled_keys.size(); }
+  bool is_delegated() const { return delegated_until == TimePoint::max(); }
+  TimePoint get_content_expiry_time() const { return std::max(contents_valid_until, delegated_until); }
   // For LeaseKind::kContents and kExclusive.
   bool has_finished_recall(ContentRecall recall) const;
 
@@ -34,6 +37,7 @@ struct LeaseHolder {
   uint64_t acknowledged_sequence = 0;
   std::deque<LeaseKey> recalled_keys;             // Not acknowledged yet.
   std::vector<ContentRecall> unfinished_recalls;  // Of the latest PollRecallsRequest.
+  bool has_unfinished_range_recalls = false;
   uint64_t request_number = 0;
   Condition changed;
 
@@ -44,7 +48,11 @@ struct LeaseHolder {
   // Of ContentLeaseTable.
   bool has_content_leases = false;
   bool is_stored = false;
-  TimePoint contents_valid_until = TimePoint::min();
+  TimePoint contents_valid_until = TimePoint::min();  // By its renewals on this shard.
+  TimePoint delegated_until = TimePoint::min();       // By those on `renewal_shard_id`.
+  ShardId renewal_shard_id{};                         // Of the last delegation. The record has it too.
+  uint64_t renewal_number = 0;
+  bool is_ending_delegation = false;
 
   // Of RangeLeaseTable. Once set, it stays.
   bool has_range_leases = false;
@@ -86,6 +94,10 @@ class HolderTable {
   void erase_holders(absl::FunctionRef<bool(LeaseHolder&)> should_erase);
 
   void send_recall(LeaseHolder& holder, LeaseKey key);
+  // `hook` runs for each recall of a delegated holder, which does not poll.
+  void set_delegated_recall_hook(std::function<void(HolderKey)> hook) {
+    delegated_recall_hook_ = std::move(hook);
+  }
   // The two steps of a PollRecallsRequest. `on_newest_request` runs unless a later request has overtaken it.
   Result<std::shared_ptr<LeaseHolder>> acknowledge_recalls(
       const PollRecallsRequest& request, absl::FunctionRef<void(const LeaseHolder&)> on_newest_request);
@@ -94,6 +106,7 @@ class HolderTable {
 
  private:
   const ShardOptions& options_;
+  std::function<void(HolderKey)> delegated_recall_hook_;
   absl::btree_map<HolderKey, std::shared_ptr<LeaseHolder>> holders_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<LeaseHolder>> holders_by_id_;
   absl::flat_hash_map<uint64_t, size_t> holder_counts_;  // Of `holders_`, by key id.

@@ -13,11 +13,13 @@ constexpr int kIdleContentHolderPeriodCount = 100;
 
 }  // namespace
 
-LeaseTable::LeaseTable(Leadership& leadership, const ShardOptions& options, const OpenTable& opens)
+LeaseTable::LeaseTable(Leadership& leadership, ClusterConnection& connection, const ShardOptions& options,
+                       const OpenTable& opens)
     : leadership_(leadership),
       options_(options),
       holders_(options),
-      contents_(leadership, holders_, opens, maintenance_needed_),
+      delegations_(leadership, connection, holders_),
+      contents_(leadership, holders_, delegations_, opens, maintenance_needed_),
       metadata_(leadership, options, holders_, maintenance_needed_, release_hook_),
       ranges_(holders_, opens, release_hook_) {
   tasks_.spawn(run_maintenance());
@@ -28,7 +30,7 @@ void LeaseTable::release_holder(const RequestContext& context) {
   holders_.mark_as_closed(key);
   const std::shared_ptr<LeaseHolder> holder = holders_.find_holder(key);
   if (!holder) return;
-  holder->valid_until = holder->contents_valid_until = TimePoint::min();
+  holder->valid_until = holder->contents_valid_until = holder->delegated_until = TimePoint::min();
   ContentLeaseTable::erase_stored_holder(context.transaction, *holder);
   holders_.remove_holder(*holder);
 }
@@ -60,6 +62,7 @@ Task<Result<PollRecallsReply>> LeaseTable::poll_recalls(const Identity& /*identi
 }
 
 Task<Result<LeaseGrant>> LeaseTable::renew_leases(const Identity& identity, RenewLeasesRequest request) {
+  RIDGE_CO_TRY(delegations_.check_renewal_shard(request.renewal_shard_id));
   const HolderKey key{request.session_id, identity.key_id};
   const std::shared_ptr<LeaseHolder> holder = holders_.get_or_add_holder(key, identity.role == Role::kUser);
   if (!holder) {
@@ -68,12 +71,14 @@ Task<Result<LeaseGrant>> LeaseTable::renew_leases(const Identity& identity, Rene
                          request.session_id, kMaxLeaseCount, kMaxUserKeyHolderCount);
   }
   Transaction& transaction = leadership_.begin_transaction();
+  bool is_delegated = false;
   if (request.is_for_contents) {
-    contents_.extend_validity(transaction, *holder);
+    is_delegated = contents_.extend_validity(transaction, *holder, request);
   } else {
     metadata_.extend_validity(transaction, *holder);
   }
-  const LeaseGrant grant = holders_.make_grant(*holder);
+  LeaseGrant grant = holders_.make_grant(*holder);
+  grant.is_delegated = is_delegated;
   co_await leadership_.commit_transaction();
   co_return grant;
 }
@@ -94,10 +99,11 @@ Task<> LeaseTable::run_maintenance() {
 }
 
 bool LeaseTable::expire_holder(LeaseHolder& holder) {
+  if (holder.is_delegated()) return false;
   const TimePoint now = get_time();
   const Duration wait_period = holders_.get_wait_period();
   const TimePoint stored_until =
-      holder.contents_valid_until + (holder.id == 0 ? 0 : kIdleContentHolderPeriodCount) * wait_period;
+      holder.get_content_expiry_time() + (holder.id == 0 ? 0 : kIdleContentHolderPeriodCount) * wait_period;
   if (now < stored_until || ranges_.needs_holder(holder)) return false;
   if (holder.is_stored) ContentLeaseTable::erase_stored_holder(*BackgroundTransaction(leadership_), holder);
   // An earlier removal would look like a failover to the client, which would then renew its leases.

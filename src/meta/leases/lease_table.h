@@ -17,7 +17,8 @@ class LeaseTable {
   };
 
   // Reads the records in transactions of its own.
-  LeaseTable(Leadership& leadership, const ShardOptions& options, const OpenTable& opens);
+  LeaseTable(Leadership& leadership, ClusterConnection& connection, const ShardOptions& options,
+             const OpenTable& opens);
 
   // Runs when a recalled exclusive lease or range lease has ended.
   void set_release_hook(std::function<void()> hook) { release_hook_ = std::move(hook); }
@@ -72,6 +73,7 @@ class LeaseTable {
   }
 
   ContentLeaseTable& get_contents() { return contents_; }
+  DelegationTable& get_delegations() { return delegations_; }
   RangeLeaseTable& get_ranges() { return ranges_; }
 
  private:
@@ -84,6 +86,7 @@ class LeaseTable {
   std::function<void()> release_hook_;
   Condition maintenance_needed_;
   HolderTable holders_;
+  DelegationTable delegations_;
   ContentLeaseTable contents_;
   MetadataLeaseTable metadata_;
   RangeLeaseTable ranges_;

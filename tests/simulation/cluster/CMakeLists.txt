@@ -28,6 +28,7 @@ add_test(NAME simulation_replay COMMAND ${simulate} --jobs 1 --seed-count 20 --r
 add_test(NAME simulation_maintenance COMMAND ${simulate} --jobs 1 --seed-count 30 --maintenance)
 add_test(NAME simulation_page_cache
          COMMAND ${simulate} --jobs 1 --seed-count 100 --fault isolate-leader --page-cache-only)
+add_test(NAME simulation_delegation COMMAND ${simulate} --jobs 1 --seed-count 40 --page-cache-only --shard-count 3)
 add_test(NAME simulation_override COMMAND ${simulate} --jobs 1 --seed-count 100 --override)
 add_test(NAME simulation_placement COMMAND ${simulate} --jobs 1 --seed-count 20 --placement)
 add_test(NAME simulation_power_cut COMMAND ${simulate} --jobs 1 --seed-count 60 --power-cut)
@@ -66,6 +67,8 @@ ridge_add_planted_bug_test(commit-without-quorum "stale read|wrong names" --faul
 ridge_add_planted_bug_test(pages-cached-without-lease "stale page" --page-cache-only)
 ridge_add_planted_bug_test(content-leases-lost-in-failover "stale page" --fault isolate-leader --page-cache-only)
 ridge_add_planted_bug_test(convert-from-fetched-layout "last copy: conversions")
+ridge_add_planted_bug_test(delegation-ends-unannounced "stale page|timeout without a fault" --page-cache-only --shard-count 3)
+ridge_add_planted_bug_test(delegation-lost-in-failover "stale page" --fault isolate-leader --page-cache-only --shard-count 3)
 ridge_add_planted_bug_test(diff-counts-undone-removal "backup diff omits a restored file")
 ridge_add_planted_bug_test(diff-ignores-older-restore "backup diff omits what a restore undid")
 ridge_add_planted_bug_test(directory-chmod-not-logged "backup diff omits a change")

@@ -46,7 +46,8 @@ class FailureCollector final : public testing::EmptyTestEventListener {
   std::vector<std::string> messages;
 };
 
-Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool is_page_cache_only) {
+Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool is_page_cache_only,
+                    uint32_t shard_count) {
   get_hooks().has_injected_fault = false;
   get_hooks().fastest_meta_clock = {};
   get_hooks().abandoned_inode_ids.clear();
@@ -64,6 +65,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
     scenario.cluster.meta.shard.lease_validity_period = 1s;
     scenario.cluster.meta.shard.max_clock_rate_percent = ShardOptions().max_clock_rate_percent;
   }
+  if (shard_count != 0) scenario.cluster.shard_count = shard_count;
   spdlog::info("scenario: {}", format_scenario(scenario));
   SimulatedCluster cluster(simulator, scenario.cluster);
   CO_ASSERT_OK(co_await cluster.start());
@@ -138,6 +140,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
 int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape)
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
+  uint32_t shard_count = 0;
   std::string required_fault_name;
   bool should_check_maintenance = false;
   bool is_page_cache_only = false;
@@ -151,6 +154,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   parser.add_option("seed_count", seed_count);
   parser.add_option("--bug", ridge::get_hooks().planted_bug_name, "Plants this bug");
   parser.add_option("--fault", required_fault_name, "Makes about half of the faults this kind");
+  parser.add_option("--shard-count", shard_count, "Replaces the scenario's shard count");
   parser.add_flag("--maintenance", should_check_maintenance, "Runs only the check of a rack's maintenance");
   parser.add_flag("--page-cache-only", is_page_cache_only, "Runs only that workload, with 1 s leases");
   parser.add_flag("--override", should_check_override, "Runs only the check of overridden shards");
@@ -175,7 +179,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
           if (should_check_placement) return ridge::check_pools_and_groups(simulator);
           if (should_check_power_cut) return ridge::check_power_cut(simulator);
           if (should_check_upgrade) return ridge::check_upgrade(simulator);
-          return ridge::run_scenario(simulator, required_fault_name, is_page_cache_only);
+          return ridge::run_scenario(simulator, required_fault_name, is_page_cache_only, shard_count);
         },
         seed, std::chrono::minutes(20));
     const nlohmann::json result = {{"seed", seed},

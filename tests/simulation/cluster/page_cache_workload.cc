@@ -63,8 +63,10 @@ class PageCacheWorkload final : public Workload {
 
   Task<Status> create_files(Client& client) override {
     RIDGE_CO_ASSIGN(const InodeId directory_id, co_await create_directory(client, "page-cache"));
-    // The name of the second file may be on another shard than its inode.
-    for (const InodeId first_directory_id : {directory_id, kRootInode}) {
+    // Successive directories are on different shards, so a client can delegate its leases on one of them.
+    RIDGE_CO_ASSIGN(const InodeId other_id, co_await create_directory(client, "page-cache-other"));
+    // The names of the later files may be on another shard than their inodes.
+    for (const InodeId first_directory_id : {directory_id, kRootInode, other_id}) {
       const Link first_link{first_directory_id, "page-cache-file"};
       const Link link{directory_id, std::to_string(files_.size())};
       RIDGE_CO_ASSIGN(const Attributes file, co_await client.put_file({}, first_link, ByteChain()));

@@ -39,6 +39,8 @@ class ContentLeasing : public ClientFixture, private ExternalCache {
     EXPECT_GE(cached_size, size);
   }
 
+  uint64_t get_renewal_count() const { return leases_->get_renewal_count(); }
+
   Task<> cache_pages() {
     should_cache_pages_ = true;
     EXPECT_TRUE(co_await wait_until([this] { return !should_cache_pages_; }, 60s));
@@ -59,6 +61,7 @@ class ContentLeasing : public ClientFixture, private ExternalCache {
     CO_ASSERT_ASSIGN(const auto mount, co_await connect_client({.uses_leases = uses_leases}));
     mount_ = mount.get();
     ContentLeases leases(mount->get_shard_caller(), mount->get_namespace().get_leases(), *this);
+    leases_ = &leases;
     std::vector<OpenFile> files;
     for (const Link& link : links) {
       const uint64_t recall_count = leases.get_recall_count();
@@ -90,6 +93,7 @@ class ContentLeasing : public ClientFixture, private ExternalCache {
   }
 
   Client* mount_ = nullptr;
+  ContentLeases* leases_ = nullptr;
   bool should_cache_pages_ = false;
 };
 
@@ -227,6 +231,48 @@ SIMULATION_TEST_F(ContentLeasing, IsolatedMountCostsOneWaitAndDropsItsPagesInTim
   co_await sleep_for(kWaitPeriod);
   CO_ASSERT_OK(co_await put_bytes(3));
   EXPECT_EQ(cached_size, 3U);
+}
+
+SIMULATION_TEST_F(ContentLeasing, IdleMountRenewsOnOneShard) {
+  uses_leases = false;
+  CO_ASSERT_OK(co_await start_with_files(4));
+  co_await sleep_for(30s);
+  const uint64_t renewal_count = get_renewal_count();
+  co_await sleep_for(80s);
+  EXPECT_THAT(get_renewal_count() - renewal_count, testing::AllOf(testing::Ge(99), testing::Le(101)));
+  EXPECT_EQ(drop_count, 0);
+  CO_ASSERT_OK(co_await put_bytes(1));
+  EXPECT_EQ(cached_size, 1U);
+}
+
+SIMULATION_TEST_F(ContentLeasing, DelegatedShardWaitsOutAnIsolatedMountAlsoAfterAFailover) {
+  CO_ASSERT_OK(co_await start_with_files(4));
+  for (const bool should_fail_over : {false, true}) {
+    co_await sleep_for(30s);
+    co_await cache_pages();
+    CO_ASSERT_ASSIGN(const std::string leader_name,
+                     co_await cluster.find_leader_name(get_shard_id(inode_id)));
+    simulator.get_network().isolate("mount");
+    if (should_fail_over) cluster.get_host(leader_name).kill();
+    const TimePoint start_time = get_time();
+    CO_ASSERT_OK(co_await put_bytes(1));
+    EXPECT_FALSE(cached_page_ids.contains(inode_id));
+    EXPECT_LT(get_time() - start_time, (should_fail_over ? 2 : 1) * kWaitPeriod + 200ms);
+    simulator.get_network().heal();
+  }
+}
+
+SIMULATION_TEST_F(ContentLeasing, SavesWaitForTheRefreshAcrossFailoversOfDelegatedAndRenewalShards) {
+  CO_ASSERT_OK(co_await start_with_files(4));
+  for (uint32_t size = 1; size <= 8; ++size) {
+    co_await sleep_for(30s);
+    CO_ASSERT_ASSIGN(const std::string leader_name, co_await cluster.find_leader_name(ShardId{size % 4 + 1}));
+    cluster.get_host(leader_name).crash();
+    CO_ASSERT_OK(co_await put_bytes(size));
+    EXPECT_EQ(cached_size, size);
+    cluster.start_node(leader_name);
+    CO_ASSERT_OK(co_await cluster.wait_until_ready());
+  }
 }
 
 SIMULATION_TEST_F(ContentLeasing, SavesWaitForTheRefreshWhileTheSessionKeepsExpiring) {
