@@ -79,11 +79,18 @@ class ClusterConnection::Implementation {
     const Duration end_time = clock_.get_running_time() + timeout;
     const auto get_remaining_time = [&] { return end_time - clock_.get_running_time(); };
     std::optional<Address> silent_leader;
+    std::optional<Error> busy_error;  // Of the last attempt, if the leader was working on it.
+    const auto make_timeout_error = [&](const Error& cause) {
+      return make_error(ErrorCode::kTimeout, "metadata shard {} gave no result within {} s: {}", shard_id,
+                        to_seconds(timeout), cause.message);
+    };
     for (Backoff backoff(1ms, 250ms);; co_await backoff.wait()) {
+      // Another call's timeout starts a search, which this call has too little time to finish.
+      const bool is_search_short = busy_error && get_remaining_time() < kLeaderSilenceTimeout;
       while (!locator.get_leader()) {
         const Status status = co_await locator.find_leader(get_time() + get_remaining_time());
         if (!status && (is_connection_rejected(status.error()) || get_remaining_time() <= 0s))
-          co_return status.error();
+          co_return is_search_short ? make_timeout_error(*busy_error) : status.error();
       }
       const Address leader = *locator.get_leader();
       // A node that was silent and still leads is overloaded, not lost.
@@ -102,10 +109,10 @@ class ClusterConnection::Implementation {
         locator.forget_leader(leader);
       else if (!reply.has_error_code(ErrorCode::kBusy))
         co_return reply;
-      if (get_remaining_time() <= 0s) {
-        co_return make_error(ErrorCode::kTimeout, "metadata shard {} gave no result within {} s: {}",
-                             shard_id, to_seconds(timeout), reply.error().message);
-      }
+      if (get_remaining_time() <= 0s) co_return make_timeout_error(reply.error());
+      busy_error.reset();
+      if (reply.has_error_code(ErrorCode::kBusy) || reply.has_error_code(ErrorCode::kTimeout))
+        busy_error = reply.error();
     }
   }
 

@@ -4,6 +4,7 @@ namespace ridge {
 namespace {
 
 constexpr const char* kLockedReason = "the inode or name is locked by an undecided cross-shard transaction";
+constexpr Duration kDirectoryMoveLockTimeout = 5s;
 
 }  // namespace
 
@@ -23,6 +24,29 @@ Task<Status> IntentLocks::wait_for_inode(InodeId inode_id, TimePoint deadline) {
     if (!co_await wait_for_release(deadline)) co_return status;
   }
   co_return {};
+}
+
+Status IntentLocks::check_directory_move_lock(bool is_exclusive) {
+  if (is_exclusive && shared_move_lock_count_ > 0) return request_wait("directories are being moved");
+  return check_inode(kDirectoryMoveLockId);
+}
+
+void IntentLocks::set_shared_move_lock(bool is_locked) {
+  if (is_locked) {
+    ++shared_move_lock_count_;
+  } else if (--shared_move_lock_count_ == 0) {
+    released_.notify_all();
+  }
+}
+
+Task<Semaphore::Permit> IntentLocks::wait_for_directory_move_lock(bool is_exclusive) {
+  const TimePoint deadline = get_time() + kDirectoryMoveLockTimeout;
+  Semaphore::Permit permit = co_await directory_move_queue_.acquire();
+  while (!check_directory_move_lock(is_exclusive)) {
+    take_wait_request();
+    if (!co_await wait_for_release(deadline)) break;
+  }
+  co_return permit;
 }
 
 Status IntentLocks::check_entry(const std::string& key) {

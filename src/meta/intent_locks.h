@@ -42,6 +42,12 @@ class IntentLocks {
   std::vector<InodeId> list_locked_inodes() const;
   // Returns once the inode is not locked, or kBusy at `deadline`. Call it outside any transaction.
   Task<Status> wait_for_inode(InodeId inode_id, TimePoint deadline);
+  // The directory move lock. An exclusive holder has kDirectoryMoveLockId, and shared ones are counted.
+  Status check_directory_move_lock(bool is_exclusive);
+  void set_shared_move_lock(bool is_locked);
+  // Returns in arrival order, once that check passes or after a few seconds. Later callers wait for the
+  // result.
+  Task<Semaphore::Permit> wait_for_directory_move_lock(bool is_exclusive);
   // These two let a request wait in the same way for something other than a lock.
   Error request_wait(std::string reason);
   void wake_waiters() { released_.notify_all(); }
@@ -58,6 +64,8 @@ class IntentLocks {
   absl::btree_map<std::string, uint64_t> entry_keys_;  // With the sequence number of each lock.
   uint64_t last_lock_sequence_ = 0;
   absl::flat_hash_map<InodeId, std::weak_ptr<void>> waiting_listings_;
+  size_t shared_move_lock_count_ = 0;
+  Semaphore directory_move_queue_{1};
   bool has_wait_request_ = false;
   Condition released_;
 };

@@ -213,8 +213,8 @@ Error refuse_to_wait(Shard& shard, Error error) {
 
 Status check_changes(Namespace& services, RequestContext& context, const ShardChanges& changes) {
   Status status;
-  if (changes.locks_directory_moves)
-    status = services.shard.get_intent_locks().check_inode(kDirectoryMoveLockId);
+  if (changes.locks_directory_moves || changes.shares_directory_moves)
+    status = services.shard.get_intent_locks().check_directory_move_lock(changes.locks_directory_moves);
   if (changes.changes_quota_trees) status = services.shard.get_intent_locks().check_inode(kQuotaTableLockId);
   visit_changes(changes, [&](const auto& change) {
     if (status) status = check_change(services, context, change);
@@ -239,6 +239,7 @@ void set_intent_locks(Shard& shard, const ShardChanges& changes, bool is_locked)
     locks.set_inode_lock(removal.directory_id, is_locked);
   for (const auto& update : changes.directory_updates) locks.set_inode_lock(update.directory_id, is_locked);
   if (changes.locks_directory_moves) locks.set_inode_lock(kDirectoryMoveLockId, is_locked);
+  if (changes.shares_directory_moves) locks.set_shared_move_lock(is_locked);
   if (changes.changes_quota_trees) locks.set_inode_lock(kQuotaTableLockId, is_locked);
 }
 

@@ -4,8 +4,10 @@
 
 #include "base/simulation_hooks.h"
 #include "meta/namespace/changes.h"
+#include "meta/namespace/cycle_checker.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/namespace.h"
+#include "meta/quota/quota_enforcer.h"
 #include "meta/records.h"
 
 namespace ridge {
@@ -16,6 +18,8 @@ constexpr Duration kMaxConflictRetryDuration = 5s;
 // Bounds how long the shards that did prepare hold their locks for one that is unavailable.
 constexpr Duration kPrepareTimeout = 10s;
 constexpr Duration kDirectoryMoveQueueTimeout = 20s;
+// It bounds both a coordinator's requests for the shared lock, and the wait for the exclusive one.
+constexpr Duration kSharedMoveLockJoinTime = 50ms;
 constexpr size_t kMinChangeFlagLimit = 64;
 
 std::string make_decision_key(const TransactionId& id) {
@@ -68,19 +72,28 @@ Task<Result<std::string>> Coordinator::run(const Identity& identity, const Reque
                                            InodeId subject_id, Planner planner,
                                            RequestBody<std::string> decide, ReplyBarrier* barrier) {
   const TimePoint deadline = get_time() + kMaxConflictRetryDuration;
+  bool may_form_cycle = false;
   for (Backoff backoff(200us, 100ms);; co_await backoff.wait()) {
-    Plan plan{.caller = make_caller(identity, header.credentials)};
+    Plan plan{.caller = make_caller(identity, header.credentials), .may_form_cycle = may_form_cycle};
+    CycleChecker cycle_checker(services_.shard);
     Attempt attempt;
     const uint64_t abort_count = abort_count_;
     Status preparation = Error{ErrorCode::kBusy, {}};
     if (!services_.shard.has_stored_result(header)) {
       preparation = co_await planner(plan);
       if (preparation) preparation = co_await prepare(attempt, plan, kPrepareTimeout);
+      // A cycle takes precedence over the other errors.
+      if (plan.unchecked_move && !preparation.has_error_code(ErrorCode::kConflict) &&
+          !is_unanswered(preparation)) {
+        const Status status = co_await cycle_checker.check_move(*plan.unchecked_move, may_form_cycle);
+        if (!status) preparation = status;
+      }
     }
     bool has_conflict = false;
     const auto run_decision = [&](RequestContext& context) {
       if (abort_count != abort_count_)
         preparation = Error{ErrorCode::kConflict, "a metadata shard was overridden during the operation"};
+      if (const Status status = cycle_checker.unlock_directory(); !status) preparation = status;
       Result<std::string> result = decide_attempt(context, attempt, plan, preparation, decide);
       has_conflict = result.has_error_code(ErrorCode::kConflict);
       if (has_conflict || is_unanswered(preparation))
@@ -88,7 +101,8 @@ Task<Result<std::string>> Coordinator::run(const Identity& identity, const Reque
       return result;
     };
     // Other shards may learn a decision only once it is committed.
-    const bool is_local = attempt.participants.empty() && !plan.directory_move_lock_id;
+    const bool is_local =
+        attempt.participants.empty() && !plan.directory_move_lock_id && !plan.shared_move_lock;
     Result<std::string> result = co_await services_.shard.run_encoded_mutation(
         identity, header, subject_id, run_decision, is_local ? barrier : nullptr);
     finish(std::move(attempt));
@@ -147,6 +161,34 @@ Task<Status> Coordinator::lock_directory_moves(Plan& plan) {
                          {*plan.directory_move_lock_id, plan.caller, {.locks_directory_moves = true}},
                          kPrepareTimeout, token, status);
   co_return status;
+}
+
+Task<Status> Coordinator::share_directory_moves(Plan& plan) {
+  const bool is_first_user = !joinable_move_lock_;
+  if (is_first_user) joinable_move_lock_ = std::make_shared<SharedMoveLock>();
+  plan.shared_move_lock = joinable_move_lock_;
+  plan.directory_move_permit = co_await plan.shared_move_lock->users.acquire();
+  if (is_first_user) tasks_.spawn(hold_shared_move_lock(plan.shared_move_lock));
+  co_await plan.shared_move_lock->acquired.wait();
+  co_return plan.shared_move_lock->status;
+}
+
+Task<> Coordinator::hold_shared_move_lock(std::shared_ptr<SharedMoveLock> lock) {
+  const TransactionId id = start_transaction();
+  uint64_t token = 0;
+  co_await prepare_shard(get_shard_id(kRootInode), {id, {}, {.shares_directory_moves = true}},
+                         kPrepareTimeout, token, lock->status);
+  if (lock->status) lock->status = co_await services_.shard.get_quotas().get_tracker().refresh_table();
+  lock->acquired.set();
+  if (lock->status) co_await sleep_for(kSharedMoveLockJoinTime);
+  if (joinable_move_lock_ == lock) joinable_move_lock_.reset();
+  std::ignore = co_await lock->users.acquire(SharedMoveLock::kMaxUserCount);
+  finish({id, {{get_shard_id(kRootInode)}}});
+}
+
+void Coordinator::abort_undecided_attempts() {
+  ++abort_count_;
+  joinable_move_lock_.reset();
 }
 
 Task<Status> Coordinator::prepare(Attempt& attempt, Plan& plan, Duration timeout) {

@@ -12,6 +12,21 @@ namespace ridge {
 
 struct Namespace;
 
+// One shared hold of the directory move lock. The moves that a coordinator begins within a short time join
+// it.
+struct SharedMoveLock {
+  static constexpr uint64_t kMaxUserCount = UINT32_MAX;
+
+  Event acquired;
+  Status status;
+  Semaphore users{kMaxUserCount};
+};
+
+struct DirectoryMove {
+  InodeId directory_id{};
+  InodeId new_parent_id{};
+};
+
 // One attempt at an operation: what it read, and the changes that it makes on each shard.
 struct Plan {
   Caller caller;
@@ -22,8 +37,12 @@ struct Plan {
   std::shared_ptr<bool> is_observed_entry_changed;  // Also true if it was changed back.
   // The inodes that the planner read. The reply waits for this shard's recalls of their leases.
   absl::InlinedVector<InodeId, 2> read_inode_ids;
-  Semaphore::Permit directory_move_permit;
+  std::shared_ptr<SharedMoveLock> shared_move_lock;
+  Semaphore::Permit directory_move_permit;  // Of `shared_move_lock` if that is set.
   std::optional<TransactionId> directory_move_lock_id;
+  // A move under the shared lock. The coordinator checks it for a cycle once the directory is locked.
+  std::optional<DirectoryMove> unchecked_move;
+  bool may_form_cycle = false;  // That check of an earlier attempt has found one.
 };
 
 // Runs operations that may span shards, by two-phase commit with presumed abort.
@@ -59,6 +78,9 @@ class Coordinator {
                                 ReplyBarrier* barrier = nullptr);
   // For a planner. No other directory changes its parent until the attempt ends.
   Task<Status> lock_directory_moves(Plan& plan);
+  // For a planner. Until the attempt ends, this shard's quota table is current, and no directory enters or
+  // leaves a tree with a quota.
+  Task<Status> share_directory_moves(Plan& plan);
   // For a planner. Sets `plan.observed_entry`, and tracks changes of the name until the attempt ends.
   void observe_entry(Plan& plan, const Link& link, InodeId inode_id);
   void record_entry_change(const std::string& entry_key);
@@ -70,12 +92,13 @@ class Coordinator {
   void finish(Attempt attempt);
 
   // No attempt of run() that has begun can commit. An override may have discarded one of its preparations.
-  void abort_undecided_attempts() { ++abort_count_; }
+  void abort_undecided_attempts();
 
   Task<Result<GetOutcomeReply>> handle_get_outcome(const Identity& identity, GetOutcomeRequest request);
 
  private:
   TransactionId start_transaction();
+  Task<> hold_shared_move_lock(std::shared_ptr<SharedMoveLock> lock);
   Task<Status> prepare_remaining_shards(Attempt& attempt, const Plan& plan, Duration timeout);
   Result<std::string> decide_attempt(RequestContext& context, Attempt& attempt, const Plan& plan,
                                      const Status& preparation, RequestBody<std::string> decide);
@@ -93,6 +116,7 @@ class Coordinator {
   absl::flat_hash_map<std::string, std::shared_ptr<bool>> change_flags_by_entry_key_;
   size_t change_flag_limit_ = 0;  // The count at which the flags of ended attempts are erased.
   Semaphore directory_move_queue_{1};
+  std::shared_ptr<SharedMoveLock> joinable_move_lock_;
   TaskGroup tasks_;
 };
 

@@ -1,6 +1,7 @@
 #include "meta/namespace/namespace.h"
 
 #include "base/simulation_hooks.h"
+#include "meta/namespace/cycle_checker.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
 
@@ -78,6 +79,7 @@ void Namespace::add_handlers(RpcService& service) {
   add_operation(service, *this, handle_check_namespace);
   add_operation(service, *this, handle_relink_inode);
   add_operation(service, *this, handle_inspect_entry);
+  add_operation(service, *this, handle_get_parent);
   quotas.add_handlers(service);
   service.add_handler(&file_locks, &FileLocks::handle_set_lock);
   service.add_handler(&file_locks, &FileLocks::handle_test_lock);

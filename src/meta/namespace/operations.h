@@ -43,7 +43,7 @@ Result<Inode> load_unlocked_inode(Shard& shard, Transaction& transaction, InodeI
 
 Task<Status> plan_remove(Namespace& services, Plan& plan, const RemoveRequest& request);
 
-// The caller holds the directory move lock, so the ancestors of `new_parent_id` cannot change.
+// The caller holds the move lock exclusively, so the ancestors of `new_parent_id` cannot change.
 Task<Status> check_no_cycle(Namespace& services, Plan& plan, InodeId moved_id, InodeId new_parent_id);
 
 // The checks of opening an existing inode. It may activate the session, and changes nothing else.

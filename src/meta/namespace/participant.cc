@@ -12,7 +12,6 @@ namespace ridge {
 namespace {
 
 constexpr Duration kQueryInterval = 500ms;
-constexpr Duration kDirectoryMoveLockTimeout = 5s;
 // The store takes values of just under 16 MiB. Only the entries of a directory partition come near this.
 constexpr size_t kMaxRecordBytes = 15 * kMiB;
 
@@ -71,10 +70,12 @@ Task<Result<PrepareReply>> Participant::handle_prepare(const Identity& identity,
     RIDGE_CO_TRY(gate->check_admission());
   // The directory move lock is the first that an operation takes, so waiting for it cannot deadlock.
   Semaphore::Permit permit;
-  if (request.changes.locks_directory_moves && !prepared_.contains(request.transaction_id)) {
-    const TimePoint deadline = get_time() + kDirectoryMoveLockTimeout;
-    permit = co_await directory_move_queue_.acquire();
-    std::ignore = co_await shard.get_intent_locks().wait_for_inode(kDirectoryMoveLockId, deadline);
+  const bool is_exclusive = request.changes.locks_directory_moves;
+  if ((is_exclusive || request.changes.shares_directory_moves) &&
+      !prepared_.contains(request.transaction_id)) {
+    permit = co_await shard.get_intent_locks().wait_for_directory_move_lock(is_exclusive);
+    // The shared holders share a log write too.
+    if (!is_exclusive) permit = {};
   }
   RIDGE_CO_ASSIGN(const PrepareReply reply,
                   co_await shard.run_read<PrepareReply>(identity, {}, InodeId{}, prepare));

@@ -43,7 +43,6 @@ class Participant {
   Namespace& services_;
   absl::btree_map<TransactionId, PreparedTransaction> prepared_;
   Condition prepared_added_;
-  Semaphore directory_move_queue_{1};
   TaskGroup tasks_;
 };
 

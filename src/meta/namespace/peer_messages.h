@@ -83,9 +83,10 @@ struct ShardChanges {
   std::vector<DirectoryCreation> directory_creations;
   std::vector<DirectoryRemoval> directory_removals;
   std::vector<DirectoryUpdate> directory_updates;
-  bool locks_directory_moves = false;  // The cluster-wide lock, on the root directory's shard.
-  bool changes_quota_trees = false;    // On kQuotaShard: a directory enters or leaves a tree with a quota.
-  uint64_t quota_move_id = 0;          // For QuotaTable::move_id.
+  bool locks_directory_moves = false;   // The cluster-wide lock, on the root directory's shard.
+  bool changes_quota_trees = false;     // On kQuotaShard: a directory enters or leaves a tree with a quota.
+  uint64_t quota_move_id = 0;           // For QuotaTable::move_id.
+  bool shares_directory_moves = false;  // The same lock as `locks_directory_moves`, in shared mode.
 };
 
 struct TransactionId {
@@ -178,6 +179,19 @@ struct InvalidateDirectoryRequest {
   static constexpr MethodId kMethod = 461;
   static constexpr Role kMinimumRole = Role::kServer;
   using Reply = EmptyReply;
+
+  InodeId directory_id{};
+};
+
+struct GetParentReply {
+  InodeId parent_id{};
+};
+
+// Fails with kConflict, without waiting, if the directory is locked or gone. Safe to retry.
+struct GetParentRequest {
+  static constexpr MethodId kMethod = 462;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = GetParentReply;
 
   InodeId directory_id{};
 };

@@ -9,6 +9,19 @@ namespace {
 
 constexpr Duration kQuotaPublicationTimeout = 5s;
 
+// Only a move that changes quota trees, or that may form a cycle, excludes the others.
+Task<Status> lock_directory_move(Namespace& services, Plan& plan, const RenameRequest& request) {
+  const Result<bool> is_within_trees =
+      co_await services.quotas.have_same_trees(request.directory_id, request.new_directory_id);
+  if (plan.may_form_cycle || !is_within_trees || !*is_within_trees)
+    co_return co_await services.coordinator.lock_directory_moves(plan);
+  RIDGE_CO_TRY(co_await services.coordinator.share_directory_moves(plan));
+  RIDGE_CO_ASSIGN(const bool is_still_within_trees,
+                  co_await services.quotas.have_same_trees(request.directory_id, request.new_directory_id));
+  if (is_still_within_trees) co_return {};
+  co_return Error{ErrorCode::kConflict, "the trees with a quota changed during the directory move"};
+}
+
 Task<Status> plan_rename(Namespace& services, Plan& plan, const RenameRequest& request,
                          bool& changes_quota_trees) {
   const Link source_link{request.directory_id, request.name};
@@ -17,13 +30,15 @@ Task<Status> plan_rename(Namespace& services, Plan& plan, const RenameRequest& r
   if (!source.entry.exists()) co_return make_not_found_error(source_link.name);
   const bool moves_directory =
       source.entry.is_directory() && request.directory_id != request.new_directory_id;
-  if (moves_directory) RIDGE_CO_TRY(co_await services.coordinator.lock_directory_moves(plan));
+  if (moves_directory) RIDGE_CO_TRY(co_await lock_directory_move(services, plan, request));
   RIDGE_CO_ASSIGN(const InspectEntryReply destination,
                   co_await inspect_entry(services, plan, destination_link));
   if (destination.entry.exists() && request.mode != RenameMode::kReplace) {
     co_return make_exists_error(destination_link.name);
   }
-  if (moves_directory)
+  const bool is_exclusive_move = plan.directory_move_lock_id.has_value();
+  if (plan.shared_move_lock) plan.unchecked_move = {source.entry.inode_id, request.new_directory_id};
+  if (is_exclusive_move)
     RIDGE_CO_TRY(co_await check_no_cycle(services, plan, source.entry.inode_id, request.new_directory_id));
   if (destination.entry.inode_id == source.entry.inode_id) co_return {};
   RIDGE_CO_TRY(check_access(plan.caller, source.directory, kWriteAccess));
@@ -32,7 +47,7 @@ Task<Status> plan_rename(Namespace& services, Plan& plan, const RenameRequest& r
     co_return source.entry.is_directory() ? make_not_directory_error(destination_link.name)
                                           : make_is_directory_error(destination_link.name);
   }
-  if (moves_directory) {
+  if (is_exclusive_move) {
     RIDGE_CO_ASSIGN(const uint64_t move_id,
                     co_await services.quotas.check_directory_move(source.entry.inode_id, request.directory_id,
                                                                   request.new_directory_id));

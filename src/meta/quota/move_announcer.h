@@ -12,7 +12,7 @@ class MoveAnnouncer {
 
   void add_handlers(RpcService& service);
 
-  // The caller holds the lock on directory moves. Returns the usage of the directory's tree. It fails if that
+  // The caller holds the move lock exclusively. Returns the usage of the directory's tree. It fails if that
   // tree is large or has a quota in it, and the move is then correct without an announcement.
   Task<Result<Usage>> announce_move(InodeId directory_id, uint64_t move_id);
 

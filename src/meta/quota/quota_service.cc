@@ -89,7 +89,7 @@ Task<std::vector<InodeId>> QuotaService::list_removed_trees() {
 Result<EmptyReply> QuotaService::apply_quota(Transaction& transaction, const SetQuotaRequest& request,
                                              std::span<const InodeId> removed_tree_ids) {
   // A move in progress has decided by the present table whether it changes any tree.
-  RIDGE_TRY(shard_.get_intent_locks().check_inode(kDirectoryMoveLockId));
+  RIDGE_TRY(shard_.get_intent_locks().check_directory_move_lock(/*is_exclusive=*/true));
   const Quota* old_quota = tracker_.find_quota(request.tree_id);
   QuotaTable table = tracker_.get_table();
   std::erase_if(table.quotas, [&](const Quota& quota) {
@@ -134,7 +134,10 @@ Task<Result<EmptyReply>> QuotaService::set_quota(const Identity& identity, SetQu
     if (request.owner) return apply_owner_quota(context.transaction, request);
     return apply_quota(context.transaction, request, removed_tree_ids);
   };
+  Semaphore::Permit permit =
+      co_await shard_.get_intent_locks().wait_for_directory_move_lock(/*is_exclusive=*/true);
   RIDGE_CO_TRY(co_await shard_.run_mutation<EmptyReply>(identity, request.header, InodeId{}, apply));
+  permit = {};
   RIDGE_CO_TRY(co_await publish_table());
   co_return EmptyReply();
 }
@@ -268,6 +271,13 @@ Task<Result<GetTreeUsageRequest::Reply>> QuotaService::get_tree_usage(const Iden
   shard_.get_leadership().mark_transaction_as_write();
   co_await shard_.get_leadership().commit_transaction();
   co_return reply;
+}
+
+Task<Result<bool>> QuotaService::have_same_trees(InodeId first_directory_id, InodeId second_directory_id) {
+  if (tracker_.get_table().quotas.empty()) co_return true;
+  RIDGE_CO_ASSIGN(const TreeList first_tree_ids, co_await tracker_.list_trees(first_directory_id));
+  RIDGE_CO_ASSIGN(const TreeList second_tree_ids, co_await tracker_.list_trees(second_directory_id));
+  co_return first_tree_ids == second_tree_ids;
 }
 
 Task<Result<uint64_t>> QuotaService::check_directory_move(InodeId directory_id, InodeId old_parent_id,

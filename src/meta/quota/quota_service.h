@@ -14,7 +14,9 @@ class QuotaService {
 
   void add_handlers(RpcService& service);
 
-  // The caller holds the lock on directory moves. Returns an id for the move if that changes the directory's
+  // By this shard's copy of the table. Neither that nor the result changes while the move lock is shared.
+  Task<Result<bool>> have_same_trees(InodeId first_directory_id, InodeId second_directory_id);
+  // The caller holds the move lock exclusively. Returns an id for the move if that changes the directory's
   // trees, otherwise zero. Fails with kQuotaExceeded if the directory does not fit a new tree.
   Task<Result<uint64_t>> check_directory_move(InodeId directory_id, InodeId old_parent_id,
                                               InodeId new_parent_id);

@@ -53,7 +53,9 @@ class RenameWorkload final : public Workload {
 
   Task<> run_operation(Client& client) override {
     MovingEntry& entry = draw_element(entries_);
-    if (draw_boolean(0.8))
+    if (draw_boolean(0.1))
+      record_outcome("crossing moves", co_await move_into_each_other(client.get_namespace()));
+    else if (draw_boolean(0.8))
       record_outcome("rename", co_await rename_entry(client.get_namespace(), entry));
     else
       record_outcome("look up renamed entry", co_await find_entry(client.get_namespace(), entry));
@@ -128,6 +130,30 @@ class RenameWorkload final : public Workload {
         << "wrong names: the rename to " << rename.link.name << " took effect but failed";
     if (!is_loop) RIDGE_CO_TRY(co_await find_entry(client, entry));
     co_return Error{ErrorCode::kRefused, status.error().message};
+  }
+
+  // The new parents are subdirectories, so the two moves lock no name or inode in common.
+  Task<Status> move_into_each_other(NamespaceClient& client) {
+    std::array<Link, 2> links;
+    std::array<InodeId, 2> inner_ids{};
+    for (size_t index = 0; index < 2; ++index) {
+      links[index] = {directory_ids_[draw_integer(0, kFixedDirectoryCount - 1)], make_name()};
+      RIDGE_CO_ASSIGN(const InodeReply outer,
+                      co_await client.make_directory({}, links[index].directory_id, links[index].name, 0755));
+      RIDGE_CO_ASSIGN(const InodeReply inner,
+                      co_await client.make_directory({}, outer.attributes.inode_id, "inner", 0755));
+      inner_ids[index] = inner.attributes.inode_id;
+    }
+    std::vector<Task<Status>> moves;
+    moves.push_back(client.rename({}, links[0], {inner_ids[1], "moved"}));
+    moves.push_back(client.rename({}, links[1], {inner_ids[0], "moved"}));
+    const std::vector<Status> results = co_await when_all(std::move(moves));
+    EXPECT_FALSE(results[0] && results[1]) << "wrong names: both of two crossing moves succeeded";
+    const auto is_cycle = [](const Status& status) {
+      return status.has_error_code(ErrorCode::kInvalidArgument);
+    };
+    EXPECT_FALSE(std::ranges::all_of(results, is_cycle)) << "wrong names: each of two moves found a cycle";
+    co_return results[is_cycle(results[0]) ? 1 : 0];
   }
 
   std::vector<InodeId> directory_ids_;

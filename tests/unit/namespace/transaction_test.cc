@@ -136,6 +136,25 @@ SIMULATION_TEST_F(Transactions, DirectoryMoveLockPassesToTheWaitingTransaction) 
         co_await peer->connection->call_shard(ShardId{1}, make_request({.locks_directory_moves = true})));
 }
 
+SIMULATION_TEST_F(Transactions, DirectoryMovesDoNotWaitForEachOther) {
+  CO_ASSERT_OK(co_await start_with_peer());
+  const InodeId source_id = co_await create_directory_on(ShardId{2});
+  const InodeId destination_id = co_await create_directory_on(ShardId{3});
+  const InodeId other_id = co_await create_directory(source_id, "other");
+  co_await create_directory(source_id, "free");
+  // A move whose coordinator never decides.
+  const PrepareRequest lock{.transaction_id = {ShardId{kTestShardCount + 1}, 1, 1},
+                            .changes = {.shares_directory_moves = true}};
+  CO_ASSERT_OK(co_await peer->connection->call_shard(ShardId{1}, lock));
+  EXPECT_OK(co_await names->rename(kRoot, {source_id, "free"}, {destination_id, "free"}));
+  EXPECT_ERROR(
+      co_await peer->connection->call_shard(ShardId{1}, make_request({.locks_directory_moves = true})),
+      ErrorCode::kConflict);
+  CO_ASSERT_OK(co_await peer->connection->call_shard(ShardId{1}, FinishRequest{lock.transaction_id}));
+  EXPECT_ERROR(co_await names->rename(kRoot, {source_id, "other"}, {other_id, "self"}),
+               ErrorCode::kInvalidArgument);
+}
+
 SIMULATION_TEST_F(Transactions, RefusedRenameWaitsForTheRecallOfItsDestination) {
   CO_ASSERT_OK(co_await start());
   const InodeId source_id = co_await create_directory_on(ShardId{2});
