@@ -135,6 +135,10 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [540](540-tree-jobs.md) `rm -r` as a job on the servers
 - [541](541-tree-totals.md) `ridge du`, and the memory of commands
 - [542](542-wait-for-a-directory.md) Waiting for a directory by its unprotected files
+- [520](520-recall-rounds.md) Concurrent saves share their recalls
+- [521](521-delegated-content-leases.md) One renewal for all shards
+- [522](522-concurrent-directory-moves.md) Directory moves without a serial lock
+- [523](523-default-shard-count.md) The default shard count
 
 ## The mount
 

@@ -202,7 +202,7 @@ void add_init_command(CommandLine& command_line) {
   add_count_option(command, "--meta-threads", format.thread_count, 1, kMaxMetaThreadCount,
                    "Threads per metadata node (default: 4)");
   add_count_option(command, "--shards", format.shard_count, 1, kMaxShardCount,
-                   "Metadata shards (default: two per thread, at least 16)");
+                   "Metadata shards (default: 12 per thread up to 256, at least 2 per thread)");
   add_count_option(command, "--replicas", format.replica_count, 1, UINT8_MAX,
                    "Replicas per shard (default: 5 with five or more nodes, otherwise 3)");
   command.add_flag("--no-tls", arguments->is_tls_disabled,

@@ -191,7 +191,8 @@ Result<LocalClusterState> create_cluster_directory(const std::string& directory,
   const uint64_t target_count = uint64_t{storage_count} * state.targets_per_server;
   config.target.cache_bytes =
       std::clamp(kTotalCacheBytes / target_count, kMinDefaultTargetCacheBytes, kMaxDefaultTargetCacheBytes);
-  config.format.shard_count = options.shard_count.value_or(0);
+  config.format.shard_count =
+      options.shard_count.value_or(get_balanced_shard_count(meta_count, config.format.thread_count));
   apply_node_options(options, config);
   RIDGE_TRY(add_nodes(choose_loopback_host(), meta_count, state));
   config.format.meta_nodes = make_initial_meta_nodes(config.node.meta_addresses);

@@ -7,6 +7,9 @@ namespace ridge {
 namespace {
 
 constexpr uint32_t kMinDefaultShardCount = 16;
+// The shard count is fixed, so the default leaves room for more nodes (journal/523-default-shard-count.md).
+constexpr uint32_t kGrowthFactor = 6;
+constexpr uint32_t kMaxGrowthShardCount = 256;
 constexpr size_t kMaxNameLength = 255;
 
 Status validate_initial_nodes(const ClusterFormat& format) {
@@ -30,6 +33,10 @@ Status validate_initial_nodes(const ClusterFormat& format) {
 
 }  // namespace
 
+uint32_t get_balanced_shard_count(uint32_t node_count, uint32_t thread_count) {
+  return std::clamp(2 * node_count * thread_count, kMinDefaultShardCount, kMaxShardCount);
+}
+
 Result<ClusterFormat> complete_format(ClusterFormat format) {
   if (format.thread_count == 0 || format.thread_count > kMaxMetaThreadCount) {
     return make_error(ErrorCode::kInvalidArgument, "thread_count {} is not between 1 and {}",
@@ -37,9 +44,12 @@ Result<ClusterFormat> complete_format(ClusterFormat format) {
   }
   RIDGE_TRY(validate_initial_nodes(format));
   const auto node_count = static_cast<uint32_t>(format.meta_nodes.size());
-  if (format.shard_count == 0)
+  if (format.shard_count == 0) {
     format.shard_count =
-        std::clamp(2 * node_count * format.thread_count, kMinDefaultShardCount, kMaxShardCount);
+        std::max(get_balanced_shard_count(node_count, format.thread_count),
+                 std::min(get_balanced_shard_count(kGrowthFactor * node_count, format.thread_count),
+                          kMaxGrowthShardCount));
+  }
   if (format.shard_count > kMaxShardCount) {
     return make_error(ErrorCode::kInvalidArgument, "shard_count {} is above the limit of {}",
                       format.shard_count, kMaxShardCount);

@@ -21,7 +21,7 @@ struct ClusterFormat {
   // The number of failure domains that the cluster starts with. It selects the root directory's policy.
   uint32_t domain_count = 1;
   uint32_t thread_count = 4;
-  // 0 means two for each thread of each node, and at least 16.
+  // 0 means get_balanced_shard_count() for six times the nodes, but above 256 only that for the nodes.
   uint32_t shard_count = 0;
   // Of each group, while there are that many nodes. 0 means 5 with five or more nodes, and otherwise 3.
   uint32_t replica_count = 0;
@@ -30,6 +30,9 @@ struct ClusterFormat {
 };
 
 inline uint32_t get_default_replica_count(size_t node_count) { return node_count >= 5 ? 5 : 3; }
+
+// Two for each thread of each node, and at least 16.
+uint32_t get_balanced_shard_count(uint32_t node_count, uint32_t thread_count);
 
 // Checks the limits, and replaces the zeros.
 Result<ClusterFormat> complete_format(ClusterFormat format);

@@ -26,6 +26,7 @@ PlacementGoal make_goal(uint32_t node_count, uint32_t replica_count) {
 ReplicaLists make_initial_lists(uint32_t node_count, uint32_t replica_count) {
   ClusterFormat format = make_format(node_count);
   format.replica_count = replica_count;
+  format.shard_count = get_balanced_shard_count(node_count, format.thread_count);
   ReplicaLists lists;
   for (const ShardInfo& shard : make_initial_map(*complete_format(format), 1).shards)
     lists.push_back(shard.replicas);
@@ -70,6 +71,12 @@ TEST(Format, SpreadsLeadersOverEveryThreadOfEveryNode) {
     for (const auto& [thread, count] : leader_counts) EXPECT_EQ(count, 2);
     expect_even_placement(lists, make_goal(node_count, 3));
   }
+}
+
+TEST(Format, DefaultShardCountLetsFiveNodesGrowToThirty) {
+  EXPECT_EQ(complete_format(make_format(5))->shard_count, get_balanced_shard_count(30, 4));
+  EXPECT_EQ(complete_format(make_format(10))->shard_count, 256);
+  EXPECT_EQ(complete_format(make_format(40))->shard_count, 320);
 }
 
 TEST(Format, RejectsInvalidValues) {
