@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/simulation_hooks.h"
-#include "cluster/all_shards.h"
+#include "meta/quota/reservation_poller.h"
 #include "meta/records.h"
 
 namespace ridge {
@@ -176,17 +176,8 @@ Task<Result<GetReservationRequest::Reply>> QuotaEnforcer::get_reservation(const 
 }
 
 Task<Result<GetReservationRequest::Reply>> QuotaEnforcer::poll_peers(QuotaKey key, bool should_release) {
-  const GetReservationRequest request{tracker_.get_table().version, key, should_release};
-  RIDGE_CO_ASSIGN(const auto replies, co_await call_all_shards(shard_.get_connection(), request));
-  GetReservationRequest::Reply sum{.is_usage_exact = true};
-  for (uint32_t index = 0; index < replies.size(); ++index) {
-    sum.is_usage_exact &= replies[index].is_usage_exact;
-    if (ShardId{index + 1} == shard_.get_id()) continue;
-    sum.usage += replies[index].usage;
-    sum.reservation += RIDGE_IS_BUG_PLANTED("quota-ignores-reservations") ? replies[index].usage
-                                                                          : replies[index].reservation;
-  }
-  co_return sum;
+  const PollReservationsRequest request{{tracker_.get_table().version, key, should_release}, shard_.get_id()};
+  co_return co_await shard_.get_connection().call_shard(get_polling_shard(shard_.get_map(), key), request);
 }
 
 // Returns kBusy if the reservations of the other shards leave no room.

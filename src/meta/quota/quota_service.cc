@@ -41,6 +41,7 @@ void QuotaService::add_handlers(RpcService& service) {
   service.add_handler(this, &QuotaService::get_table);
   service.add_handler(this, &QuotaService::get_tree_usage);
   service.add_handler(&shard_.get_quotas(), &QuotaEnforcer::get_reservation);
+  service.add_handler(&reservation_poller_, &ReservationPoller::handle_poll);
   service.add_handler(&checker_, &UsageChecker::handle_check);
   move_announcer_.add_handlers(service);
 }

@@ -2,6 +2,7 @@
 
 #include "meta/quota/move_announcer.h"
 #include "meta/quota/quota_enforcer.h"
+#include "meta/quota/reservation_poller.h"
 #include "meta/quota/usage_checker.h"
 #include "rpc/server.h"
 
@@ -53,6 +54,7 @@ class QuotaService {
   TreeTracker& tracker_ = shard_.get_quotas().get_tracker();
   UsageChecker checker_{shard_, tracker_};
   MoveAnnouncer move_announcer_{shard_, tracker_};
+  ReservationPoller reservation_poller_{shard_.get_connection()};
   // A job's ranks call statfs(2) at once, and each description asks all shards.
   Semaphore description_mutex_{1};
   uint64_t description_count_ = 0;
