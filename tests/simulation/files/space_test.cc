@@ -170,7 +170,8 @@ SIMULATION_TEST_F(Space, ADuplicatedResyncRequestStoresNoSecondBlob) {
           kShard, GetLayoutRequest{.inode_id = file.id, .end_chunk_index = 1, .chunk_limit = 1}));
   const std::shared_ptr<const ClusterMap> map = get_connection().get_map();
   const GrantId grant_id = co_await acquire_grant(client->get_shard_caller());
-  ResyncChunkRequest request{.chunk = page.chunks.at(0),
+  ResyncChunkRequest request{.map_epoch = map->epoch,
+                             .chunk = page.chunks.at(0),
                              .plan = plan_resync(*page.layout, page.chunks.at(0), *map, {}),
                              .blob_id_count = 1};
   CO_ASSERT_ASSIGN(const auto server, co_await ClusterConnection::connect(

@@ -38,7 +38,10 @@ SIMULATION_TEST_F(UnreadableCopy, VerificationMayOutlastTheRequestTimeout) {
 
 SIMULATION_TEST_F(UnreadableCopy, BlobsSavedDuringVerificationMustStayAvailable) {
   co_await start_cluster({.meta_count = 1, .storage_count = 2});
-  TestFile file = co_await put_protected_file("large", 0, kTwoMirrors);
+  // With delayed sync, a resync worker could store the new blobs of mirror 2, on any server.
+  Policy policy = kTwoMirrors;
+  policy.sync_mode = SyncMode::kImmediate;
+  TestFile file = co_await put_protected_file("large", 0, policy);
   co_await write_range(file, 8 * kChunkSize, 7 * kChunkSize);
   CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
   SimulatedDisk* disk = co_await get_disk(file, 2);
