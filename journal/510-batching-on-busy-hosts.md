@@ -55,6 +55,17 @@ One or two runs each.
 
 Wrong guess: that the mount's context switches are its cost. With the callers under `SCHED_BATCH`, which the product cannot arrange, they halved, and the mount's CPU time fell by 5%.
 
+## With the other changes of the same day
+
+The probe of H1 with 100 mounts, 150 storage servers and 60,000 files, on all 32 cores at a load average of 120 to 210, in two alternating runs. "After" also has [511](511-tls-records.md), and fewer metadata requests for a call.
+
+| | Protected, s | Over the limit | Read back, s | Over the limit | Metadata CPU, µs | Its busiest thread |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 20.0, 17.6 | 6.7, 5.2 | 21.7, 19.3 | 7.3, 5.7 | 591, 589 | 37, 41 |
+| After | 20.4, 14.2 | 5.4, 4.7 | 17.0, 13.3 | 4.5, 4.4 | 492, 413 | 34, 26 |
+
+H1 and H3 are missed in these runs.
+
 ## What remains
 
 - The 16 FUSE requests for a path's directories: about 400 µs with their share of our code. Only the kernel's caches remove them.
