@@ -61,10 +61,19 @@ def detach_mount(process, mount_point):
         yield Path(f"/proc/self/fd/{root}")
 
 
-def mount_without_system_call(cluster, mount_point, name, *strace_options):
+def get_tracer_pids(pid):
+    """Of all threads. An untraced thread gives 0."""
+    tracer_pids = set()
+    for path in Path(f"/proc/{pid}/task").glob("*/status"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            tracer_pids.add(int(re.search(r"TracerPid:\s+(\d+)", path.read_text())[1]))
+    return tracer_pids
+
+
+def mount_without_system_call(cluster, mount_point, name):
     """A user's mount lacks fsopen, and also open_tree if it may not create a user namespace."""
     command = ["strace", "-D", "-f", "-qq", "-o", os.devnull, "-e", f"inject={name}:error=EPERM",
-               *strace_options, *make_command("mount", "--foreground", mount_point)]
+               *make_command("mount", "--foreground", mount_point)]
     process = subprocess.Popen(command, env=cluster.environment)
     wait_until(lambda: is_mounted(mount_point) or process.poll() is not None, "it is mounted")
     assert process.poll() is None
@@ -207,12 +216,16 @@ def test_failed_asynchronous_write_keeps_saved_bytes(shared_cluster, directories
     """While strace runs, it blocks the threads that send notifications, so the kernel keeps `old_size`."""
     path, expected = f"/{directories[0].name}/file", b"saved" * 2000
     shared_cluster.run("quota", "set", f"ridge:/{directories[0].name}", "--bytes", "64K")
-    process = mount_without_system_call(shared_cluster, mount_point, "open_tree",
-                                        "-e", "inject=close_range:delay_enter=600s:when=2")
-    status = Path(f"/proc/{process.pid}/status").read_text()
-    tracer_pid = int(re.search(r"TracerPid:\s+([1-9]\d*)", status)[1])
+    process = mount_without_system_call(shared_cluster, mount_point, "open_tree")
     writer = os.open(f"{mount_point}{path}", os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
     run_program("fusermount3", "-uz", mount_point)
+    # Until now, the delay would also have blocked the thread that reads the paths of callers.
+    [first_tracer_pid] = get_tracer_pids(process.pid)
+    os.kill(first_tracer_pid, signal.SIGKILL)
+    wait_until(lambda: get_tracer_pids(process.pid) == {0}, "the first strace has detached")
+    tracer = subprocess.Popen(["strace", "-f", "-qq", "-o", os.devnull, "-p", str(process.pid),
+                               "-e", "inject=close_range:delay_enter=600s:when=2"])
+    wait_until(lambda: get_tracer_pids(process.pid) == {tracer.pid}, "the second strace has attached")
     with ThreadPoolExecutor(1) as pool:
         try:
             os.pwritev(writer, [b"x" * old_size], 0, os.RWF_DSYNC)
@@ -223,7 +236,8 @@ def test_failed_asynchronous_write_keeps_saved_bytes(shared_cluster, directories
                 write_data(writer, bytes(500_000), old_size, os.RWF_DSYNC)
             assert shared_cluster.read_file(path) == expected
         finally:
-            os.kill(tracer_pid, signal.SIGKILL)
+            tracer.kill()
+            tracer.wait()
             with contextlib.suppress(OSError):
                 os.close(writer)
     save.result()
