@@ -1,5 +1,7 @@
 #include "cli/copy/copier.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "api/mount_table.h"
@@ -16,6 +18,7 @@ constexpr uint64_t kLargeFileBytes = 4 * kChunkSize;
 // Further directories are copied depth first, by the task that found them.
 constexpr uint64_t kMaxConcurrentDirectoryCount = 256;
 constexpr uint32_t kOwnerPermissions = 0700;
+constexpr uint32_t kSharedReadPermissions = 0055;
 
 // A path in the local file system or the store.
 struct EndpointPath {
@@ -28,6 +31,9 @@ struct CopyItem {
   Endpoint* endpoint = nullptr;
   CopyNode source;
   CopyLocation target;
+  const CopyNode* target_directory = nullptr;  // Null if `target` is the destination operand.
+  bool is_sole_operand = false;
+  bool is_in_new_directory = false;
 };
 
 // A source with several names.
@@ -143,6 +149,8 @@ class Copier {
   Task<> copy_operand(Operand operand) {
     const EndpointPath source = get_endpoint_path(operand);
     CopyItem item{source.endpoint, {{source.path}}, get_operand_target(source.path)};
+    if (!item.target.link.name.empty()) item.target_directory = &*destination_directory_;
+    item.is_sole_operand = arguments_.paths.size() == 1 && arguments_.list_path.empty();
     const bool is_first_with_target = target_names_.insert(item.target.link.name).second;
     Result<CopyNode> node = co_await source.endpoint->get_node(
         source.path, arguments_.is_recursive ? SymlinkMode::kNoFollow : SymlinkMode::kFollow);
@@ -183,8 +191,21 @@ class Copier {
     if (arguments_.should_archive && item.source.location.path != "-") {
       RIDGE_CO_ASSIGN(xattrs, co_await item.endpoint->read_xattrs(item.source));
     }
-    co_return make_target_attributes(arguments_, batch_.get_session().get_credentials(),
-                                     item.source.attributes, std::move(xattrs));
+    TargetAttributes target = make_target_attributes(arguments_, batch_.get_session().get_credentials(),
+                                                     item.source.attributes, std::move(xattrs));
+    // With several files, a link at one destination may lead to another destination or to a source.
+    target.should_follow_symlink = item.is_sole_operand;
+    target.should_update_hard_links = item.is_sole_operand && !arguments_.should_archive;
+    target.is_in_new_directory = item.is_in_new_directory;
+    if (!target.changes.empty() && may_inherit_permissions(item)) target.mode &= kOwnerPermissions;
+    co_return target;
+  }
+
+  // True if the directory may give the copy a group or an ACL that the source does not have.
+  static bool may_inherit_permissions(const CopyItem& item) {
+    if (item.target_directory == nullptr) return true;
+    const Attributes& directory = item.target_directory->attributes;
+    return directory.default_acl || (directory.mode & S_ISGID) != 0;
   }
 
   bool is_in_some_store(const Endpoint* endpoint, const CopyNode& node) const {
@@ -282,35 +303,49 @@ class Copier {
   }
 
   // Runs `copy`, unless another name of the source has been copied.
-  Task<Status> copy_or_link(const CopyItem& item, Task<Status> copy) {
+  Task<Status> copy_or_link(const CopyItem& item, Task<Result<std::optional<CopyNode>>> copy) {
     const Attributes& attributes = item.source.attributes;
-    if (!arguments_.should_archive || attributes.link_count < 2) co_return co_await copy;
-    const std::tuple key(item.endpoint, item.source.device_id, attributes.inode_id);
+    if (!arguments_.should_archive || attributes.link_count < 2) {
+      RIDGE_CO_TRY(co_await copy);
+      co_return {};
+    }
+    // The time tells a file from its earlier contents, and from a removed file with its inode number.
+    const std::tuple key(item.endpoint, item.source.device_id, attributes.inode_id,
+                         attributes.modification_time.time_since_epoch().count());
     const std::shared_ptr<LinkedFile> file =
         linked_files_.try_emplace(key, std::make_shared<LinkedFile>()).first->second;
     if (++file->name_count >= attributes.link_count) linked_files_.erase(key);
     const Semaphore::Permit permit = co_await file->mutex.acquire();
-    if (file->copy)
-      co_return co_await destination_.endpoint->make_link(*file->copy, item.target,
-                                                          !arguments_.should_keep_existing);
-    RIDGE_CO_TRY(co_await copy);
-    file->copy = {item.target, {.type = attributes.type}};
+    if (file->copy) {
+      Status status = co_await destination_.endpoint->make_link(*file->copy, item.target,
+                                                                !arguments_.should_keep_existing);
+      if (!status.has_error_code(ErrorCode::kStaleHandle) && !status.has_error_code(ErrorCode::kNotFound))
+        co_return status;
+    }
+    RIDGE_CO_ASSIGN(file->copy, co_await copy);
     co_return {};
   }
 
-  Task<Status> copy_special_file(const CopyItem& item) {
+  Task<Result<std::optional<CopyNode>>> copy_special_file(const CopyItem& item) {
     RIDGE_CO_ASSIGN(TargetAttributes target, co_await read_target_attributes(item));
     std::string symlink_target;
     if (item.source.attributes.type == FileType::kSymlink) {
       RIDGE_CO_ASSIGN(symlink_target, co_await item.endpoint->read_symlink(item.source));
     }
-    co_return co_await destination_.endpoint->make_special_file(item.target, item.source.attributes,
-                                                                std::move(symlink_target), std::move(target));
+    RIDGE_CO_ASSIGN(CopyNode copy,
+                    co_await destination_.endpoint->make_special_file(
+                        item.target, item.source.attributes, std::move(symlink_target), std::move(target)));
+    co_return std::optional(std::move(copy));
   }
 
-  Task<Status> copy_contents(const CopyItem& item) {
-    RIDGE_CO_ASSIGN(TargetAttributes target, co_await read_target_attributes(item));
+  // Returns the copy, if other names of the listed source may link to it.
+  Task<Result<std::optional<CopyNode>>> copy_contents(CopyItem item) {
     RIDGE_CO_ASSIGN(SourceContents contents, co_await item.endpoint->open_source(item.source));
+    const bool is_listed_file = contents.node.is_same_file(item.source);
+    // The listed attributes may be older than the contents. Standard input has none to copy.
+    if (item.endpoint == store_.get() || item.source.location.path != "-")
+      item.source.attributes = contents.node.attributes;
+    RIDGE_CO_ASSIGN(TargetAttributes target, co_await read_target_attributes(item));
     batch_.get_report().count_bytes(contents.data.size());
     if (contents.file != nullptr) {
       contents.file->set_progress_callback([this](uint64_t byte_count) -> Status {
@@ -319,7 +354,10 @@ class Copier {
         return {};
       });
     }
-    co_return co_await destination_.endpoint->write_file(item.target, std::move(contents), std::move(target));
+    RIDGE_CO_ASSIGN(std::optional<CopyNode> copy, co_await destination_.endpoint->write_file(
+                                                      item.target, std::move(contents), std::move(target)));
+    if (!is_listed_file) copy.reset();
+    co_return copy;
   }
 
   Task<> copy_directory(CopyItem item, Semaphore::Permit) {
@@ -342,15 +380,14 @@ class Copier {
     }
     if (target.has_error_code(ErrorCode::kAlreadyExists) ||
         target.has_error_code(ErrorCode::kInvalidArgument)) {
-      target =
-          co_await destination_.endpoint->get_node(join_path(item.target.path, ""), SymlinkMode::kFollow);
+      target = co_await reuse_directory(item);
     }
     if (!target) co_return target.error();
 
     TaskGroup children;
     const Status listing = co_await item.endpoint->list_directory(
-        item.source,
-        std::bind_front(&Copier::start_child, this, item.endpoint, std::cref(*target), std::ref(children)));
+        item.source, std::bind_front(&Copier::start_child, this, item.endpoint, std::cref(*target), is_new,
+                                     std::ref(children)));
     co_await children.join();
     RIDGE_CO_TRY(listing);
     const uint32_t added_bits = kOwnerPermissions & ~attributes.mode;
@@ -360,10 +397,32 @@ class Copier {
     co_return co_await destination_.endpoint->set_directory_attributes(*target, attributes);
   }
 
-  Task<bool> start_child(Endpoint* endpoint, const CopyNode& directory, TaskGroup& children,
-                         CopyLocation location, Result<CopyNode> node) {
+  // Returns the existing destination of a directory, with no read or search permission that -p is going to
+  // remove.
+  Task<Result<CopyNode>> reuse_directory(const CopyItem& item) {
+    Endpoint& endpoint = *destination_.endpoint;
+    auto lookup = item.target_directory != nullptr
+                      ? endpoint.get_entry(item.target)
+                      : endpoint.get_node(join_path(item.target.path, ""), SymlinkMode::kFollow);
+    RIDGE_CO_ASSIGN(CopyNode directory, co_await lookup);
+    if (directory.attributes.type != FileType::kDirectory)
+      co_return make_error(ErrorCode::kNotDirectory, "the destination exists and is not a directory");
+    const uint32_t removed_bits =
+        directory.attributes.mode & ~item.source.attributes.mode & kSharedReadPermissions;
+    if (arguments_.should_preserve && removed_bits != 0) {
+      const TargetAttributes restriction{.changes = {{.mode = directory.attributes.mode & ~removed_bits}}};
+      RIDGE_CO_TRY(co_await endpoint.set_directory_attributes(directory, restriction));
+      directory.attributes.mode &= ~removed_bits;
+    }
+    co_return directory;
+  }
+
+  Task<bool> start_child(Endpoint* endpoint, const CopyNode& directory, bool is_new_directory,
+                         TaskGroup& children, CopyLocation location, Result<CopyNode> node) {
     CopyLocation target = get_child_location(directory, get_base_name(location.path));
-    CopyItem item{endpoint, node ? std::move(*node) : CopyNode{std::move(location)}, std::move(target)};
+    CopyItem item{endpoint, node ? std::move(*node) : CopyNode{std::move(location)}, std::move(target),
+                  &directory};
+    item.is_in_new_directory = is_new_directory;
     if (!node) {
       co_await report_result(item, node.error());
     } else if (item.source.attributes.type != FileType::kDirectory) {
@@ -387,7 +446,8 @@ class Copier {
   Endpoint* ancestor_endpoint_ = nullptr;
   std::vector<CopyNode> destination_ancestors_;
   absl::flat_hash_set<std::string> target_names_;
-  absl::flat_hash_map<std::tuple<Endpoint*, uint64_t, InodeId>, std::shared_ptr<LinkedFile>> linked_files_;
+  absl::flat_hash_map<std::tuple<Endpoint*, uint64_t, InodeId, int64_t>, std::shared_ptr<LinkedFile>>
+      linked_files_;
 
   Semaphore file_permits_{FileBatch::kMaxConcurrentFileCount};
   Semaphore directory_permits_{kMaxConcurrentDirectoryCount};

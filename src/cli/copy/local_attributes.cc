@@ -56,6 +56,28 @@ Result<const AttributeChange*> change_owner(const std::string& path,
 
 }  // namespace
 
+CopyNode make_local_node(const std::string& path, const struct stat& status) {
+  return {{path},
+          {.inode_id = InodeId{status.st_ino},
+           .type = get_file_type(status.st_mode).value_or(FileType::kRegular),
+           .mode = status.st_mode & ALLPERMS,
+           .user_id = status.st_uid,
+           .group_id = status.st_gid,
+           .link_count = static_cast<uint32_t>(status.st_nlink),
+           .size = static_cast<uint64_t>(status.st_size),
+           .modification_time = WallTime(status.st_mtim.tv_sec * 1s + status.st_mtim.tv_nsec * 1ns),
+           .device_number = status.st_rdev},
+          status.st_dev};
+}
+
+Status read_open_file_acl(int descriptor, const std::string& path, Attributes& attributes) {
+  RIDGE_ASSIGN(const std::string value,
+               read_xattr_value(path, std::bind_front(::fgetxattr, descriptor, kAccessAclName)));
+  RIDGE_ASSIGN(const std::optional<Acl> acl, decode_acl_xattr(value));
+  attributes.acl_entries = acl.value_or(Acl()).entries;
+  return {};
+}
+
 Status read_local_acls(const std::string& path, Attributes& attributes) {
   if (attributes.type == FileType::kSymlink) return {};
   RIDGE_ASSIGN(const std::optional<Acl> acl, read_acl(path, kAccessAclName));

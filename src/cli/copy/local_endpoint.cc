@@ -31,17 +31,7 @@ Result<CopyNode> read_local_node(int directory, const char* name, const std::str
   struct stat status{};
   if (::fstatat(directory, name, &status, flags) != 0)
     return make_system_error(errno, "cannot access " + path);
-  CopyNode node{{path},
-                {.inode_id = InodeId{status.st_ino},
-                 .type = get_file_type(status.st_mode).value_or(FileType::kRegular),
-                 .mode = status.st_mode & ALLPERMS,
-                 .user_id = status.st_uid,
-                 .group_id = status.st_gid,
-                 .link_count = static_cast<uint32_t>(status.st_nlink),
-                 .size = static_cast<uint64_t>(status.st_size),
-                 .modification_time = WallTime(status.st_mtim.tv_sec * 1s + status.st_mtim.tv_nsec * 1ns),
-                 .device_number = status.st_rdev},
-                status.st_dev};
+  CopyNode node = make_local_node(path, status);
   RIDGE_TRY(read_local_acls(path, node.attributes));
   return node;
 }
@@ -102,6 +92,10 @@ class LocalEndpoint final : public Endpoint {
     co_return co_await thread_pool_.run([=] { return read_local_node(path, symlink_mode); });
   }
 
+  Task<Result<CopyNode>> get_entry(CopyLocation location) override {
+    return get_node(std::move(location.path), SymlinkMode::kNoFollow);
+  }
+
   Task<Status> list_directory(const CopyNode& directory, NodeVisitor visitor) override {
     const auto stream = std::make_shared<std::shared_ptr<DIR>>();
     do {
@@ -134,8 +128,8 @@ class LocalEndpoint final : public Endpoint {
         [this, path = node.location.path] { return open_local_source(path, thread_pool_); });
   }
 
-  Task<Status> write_file(CopyLocation location, SourceContents contents,
-                          TargetAttributes attributes) override {
+  Task<Result<std::optional<CopyNode>>> write_file(CopyLocation location, SourceContents contents,
+                                                   TargetAttributes attributes) override {
     const auto target = std::make_shared<LocalTarget>(std::move(location.path), std::move(attributes));
     const bool is_whole = contents.file == nullptr;
     if (!is_whole) RIDGE_CO_TRY(co_await write_extents(target, *contents.file));
@@ -150,7 +144,7 @@ class LocalEndpoint final : public Endpoint {
     };
     RIDGE_CO_ASSIGN(const std::optional<CopyNode> node, co_await sync_thread_pool_.run(std::move(finish)));
     if (node) co_await record_change(*node);
-    co_return {};
+    co_return node;
   }
 
   Task<Result<CopyNode>> make_directory(CopyLocation location, uint32_t mode) override {
@@ -162,20 +156,15 @@ class LocalEndpoint final : public Endpoint {
         location.path);
   }
 
-  Task<Status> make_special_file(CopyLocation location, Attributes source, std::string symlink_target,
-                                 TargetAttributes target) override {
-    RIDGE_CO_TRY(co_await change_node(
-        [=] { return make_local_special_file(location.path, source, symlink_target, target); },
-        location.path));
-    co_return {};
+  Task<Result<CopyNode>> make_special_file(CopyLocation location, Attributes source,
+                                           std::string symlink_target, TargetAttributes target) override {
+    return change_node([=] { return make_local_special_file(location.path, source, symlink_target, target); },
+                       location.path);
   }
 
   Task<Status> make_link(const CopyNode& file, CopyLocation location, bool should_overwrite) override {
-    const std::string file_path = file.location.path;
-    const SymlinkMode mode =
-        file.attributes.type == FileType::kSymlink ? SymlinkMode::kNoFollow : SymlinkMode::kFollow;
-    RIDGE_CO_TRY(co_await change_node(
-        [=] { return make_local_link(file_path, location.path, mode, should_overwrite); }, location.path));
+    RIDGE_CO_TRY(co_await change_node([=] { return make_local_link(file, location.path, should_overwrite); },
+                                      location.path));
     co_return {};
   }
 

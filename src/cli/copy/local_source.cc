@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/stat.h>
 
+#include "cli/copy/local_attributes.h"
 #include "runtime/real/read_at_offset.h"
 #include "runtime/real/unique_descriptor.h"
 
@@ -81,17 +82,20 @@ Result<SourceContents> open_local_source(const std::string& path, ThreadPool& th
   if (!descriptor.is_valid() || ::fstat(descriptor.get(), &attributes) != 0) {
     return make_system_error(errno, "cannot open the source");
   }
+  CopyNode node = make_local_node({}, attributes);
+  if (S_ISREG(attributes.st_mode)) RIDGE_TRY(read_open_file_acl(descriptor.get(), path, node.attributes));
   std::optional<uint64_t> size;
   if (S_ISREG(attributes.st_mode) && (path != "-" || ::lseek(descriptor.get(), 0, SEEK_CUR) == 0))
     size = attributes.st_size;
   if (size && *size <= kChunkSize) {
     RIDGE_ASSIGN(ByteChain data, read_at_offset(descriptor.get(), 0, *size + 1));
-    if (data.size() <= *size) return SourceContents{std::move(data)};
+    if (data.size() <= *size) return SourceContents{.data = std::move(data), .node = std::move(node)};
     size.reset();  // It is growing, or is in a file system such as /proc that reports no sizes.
   }
   const bool is_sparse = size && attributes.st_blocks * kStatBlockSize < *size;
   return SourceContents{
-      .file = std::make_unique<LocalSourceFile>(std::move(descriptor), size, is_sparse, thread_pool)};
+      .file = std::make_unique<LocalSourceFile>(std::move(descriptor), size, is_sparse, thread_pool),
+      .node = std::move(node)};
 }
 
 }  // namespace ridge

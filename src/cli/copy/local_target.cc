@@ -34,11 +34,14 @@ Status rename_temporary_file(const std::string& temporary_path, const std::strin
   return {};
 }
 
-// Gives `descriptor` the mode and ACL of the file `path`, and its owner and group as far as this user may.
-Status copy_permissions(const std::string& path, const struct stat& existing, int descriptor) {
+// Gives `descriptor` the owner and group of the file `path` as far as this user may, and with
+// `should_copy_mode` its mode and ACL.
+Status copy_permissions(const std::string& path, const struct stat& existing, int descriptor,
+                        bool should_copy_mode) {
   const bool has_group = ::fchown(descriptor, existing.st_uid, existing.st_gid) == 0 ||
                          (errno == EPERM && ::fchown(descriptor, -1, existing.st_gid) == 0);
   if (!has_group && errno != EPERM) return make_write_error(errno, path);
+  if (!should_copy_mode) return {};
   std::string acl(XATTR_SIZE_MAX, '\0');
   const ssize_t acl_size = ::getxattr(path.c_str(), kAccessAclName, acl.data(), acl.size());
   // The new file may have inherited an ACL from its directory.
@@ -78,8 +81,9 @@ Status LocalTarget::open_in_place() {
 Status LocalTarget::open() {
   if (is_descriptor_path(path_)) return open_in_place();
   struct stat existing{};
-  const bool does_exist = ::lstat(path_.c_str(), &existing) == 0;
+  bool does_exist = ::lstat(path_.c_str(), &existing) == 0;
   if (does_exist && !target_.should_overwrite) return make_write_error(EEXIST, path_);
+  if (S_ISLNK(existing.st_mode) && !target_.should_follow_symlink) does_exist = false;
   if (does_exist && S_ISLNK(existing.st_mode)) {
     std::error_code error;
     const std::string target_path = std::filesystem::canonical(path_, error);
@@ -90,12 +94,14 @@ Status LocalTarget::open() {
   if (does_exist && !S_ISREG(existing.st_mode)) return open_in_place();
   if (does_exist && ::eaccess(path_.c_str(), W_OK) != 0) return make_write_error(errno, path_);
 
+  // With `changes`, only the owner has access until finish() applies them.
+  const bool has_changes = !target_.changes.empty();
   const std::string temporary_path = make_temporary_path(path_);
   descriptor_ = UniqueDescriptor(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
-                                        does_exist ? 0600 : target_.mode));
+                                        does_exist || has_changes ? 0600 : target_.mode));
   if (!descriptor_.is_valid()) return make_write_error(errno, path_);
   temporary_path_ = temporary_path;
-  return does_exist ? copy_permissions(path_, existing, descriptor_.get()) : Status();
+  return does_exist ? copy_permissions(path_, existing, descriptor_.get(), !has_changes) : Status();
 }
 
 Status LocalTarget::write_in_place(uint64_t offset, const ByteChain& data) {
@@ -159,13 +165,18 @@ Status make_local_special_file(const std::string& path, const Attributes& source
   return status;
 }
 
-Status make_local_link(const std::string& file_path, const std::string& path, SymlinkMode symlink_mode,
-                       bool should_overwrite) {
+Status make_local_link(const CopyNode& file, const std::string& path, bool should_overwrite) {
   const std::string temporary_path = make_temporary_path(path);
-  if (::linkat(AT_FDCWD, file_path.c_str(), AT_FDCWD, temporary_path.c_str(),
-               symlink_mode == SymlinkMode::kFollow ? AT_SYMLINK_FOLLOW : 0) != 0)
+  if (::linkat(AT_FDCWD, file.location.path.c_str(), AT_FDCWD, temporary_path.c_str(), 0) != 0)
     return make_write_error(errno, path);
-  const Status status = rename_temporary_file(temporary_path, path, should_overwrite);
+  struct stat linked{};
+  const bool has_status = ::lstat(temporary_path.c_str(), &linked) == 0;
+  const CopyNode node = make_local_node(path, linked);
+  // A file system may reuse an inode number at once.
+  const Status status = has_status && node.is_same_file(file) &&
+                                node.attributes.modification_time == file.attributes.modification_time
+                            ? rename_temporary_file(temporary_path, path, should_overwrite)
+                            : make_error(ErrorCode::kStaleHandle, "{} has been replaced", file.location.path);
   // A rename between two names of one file keeps both.
   ::unlink(temporary_path.c_str());
   return status;

@@ -38,8 +38,7 @@ class LocalTarget {
 Status make_local_special_file(const std::string& path, const Attributes& source,
                                const std::string& symlink_target, const TargetAttributes& target);
 
-// Makes `path` a hard link to `file_path`. It blocks.
-Status make_local_link(const std::string& file_path, const std::string& path, SymlinkMode symlink_mode,
-                       bool should_overwrite);
+// Makes `path` a hard link to `file`. Returns kStaleHandle if another file has its path. It blocks.
+Status make_local_link(const CopyNode& file, const std::string& path, bool should_overwrite);
 
 }  // namespace ridge

@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include "cli/copy/endpoint.h"
 #include "cli/operands.h"
 #include "client/client_context.h"
@@ -48,6 +50,32 @@ bool is_change_applied(const AttributeChange& change, const Attributes& attribut
          has_acl(change.access_acl, kAccessAclName) && has_acl(change.default_acl, kDefaultAclName);
 }
 
+// True if `existing` may grant an access that the file does not grant after `change`.
+bool has_wider_permissions(const Attributes& existing, const AttributeChange& change, uint32_t caller_id) {
+  if (existing.user_id != caller_id && existing.user_id != change.user_id.value_or(existing.user_id))
+    return true;
+  const uint32_t shared_bits = existing.mode & (S_IRWXG | S_IRWXO);
+  return (shared_bits & ~change.mode.value_or(existing.mode)) != 0 ||
+         (shared_bits != 0 && !is_change_applied({.group_id = change.group_id}, existing)) ||
+         (shared_bits != 0 && (!existing.acl_entries.empty() || !change.access_acl.value_or("").empty()) &&
+          !is_change_applied({.access_acl = change.access_acl}, existing));
+}
+
+// Makes the replacement of `existing` keep the attributes that `target` does not set.
+void inherit_permissions(const Attributes& existing, TargetAttributes& target) {
+  if (!target.changes.empty() && target.changes.front().user_id) return;
+  AttributeChange change{.mode = existing.mode & ACCESSPERMS,
+                         .access_acl = encode_acl_xattr(find_acl(get_permissions(existing), kAccessAclName))};
+  if (target.changes.empty())
+    target.changes = {{.mode = existing.mode & S_IRWXU}};  // For another group.
+  else
+    change = target.changes.front();
+  change.group_id = existing.group_id;
+  target.changes.insert(target.changes.begin(), change);
+  change.user_id = existing.user_id;
+  target.changes.insert(target.changes.begin(), change);
+}
+
 class StoreEndpoint final : public Endpoint {
  public:
   StoreEndpoint(Session& session, PathResolver& resolver, bool should_apply_umask)
@@ -62,6 +90,14 @@ class StoreEndpoint final : public Endpoint {
     RIDGE_CO_ASSIGN(StoreEntry entry, co_await resolver_.resolve_entry(path, symlink_mode));
     if (entry.attributes.type == FileType::kDirectory) client_.add_policy_hint(entry.attributes);
     co_return CopyNode{{std::move(path), std::move(entry.link)}, entry.attributes};
+  }
+
+  Task<Result<CopyNode>> get_entry(CopyLocation location) override {
+    RIDGE_CO_ASSIGN(const Link link, co_await resolve_location(location));
+    RIDGE_CO_ASSIGN(const InodeReply reply,
+                    co_await names_.lookup(credentials_, link.directory_id, link.name));
+    if (reply.attributes.type == FileType::kDirectory) client_.add_policy_hint(reply.attributes);
+    co_return CopyNode{std::move(location), reply.attributes};
   }
 
   Task<Status> list_directory(const CopyNode& directory, NodeVisitor visitor) override {
@@ -103,27 +139,30 @@ class StoreEndpoint final : public Endpoint {
       Result<FileContents> contents =
           co_await client_.get_file(credentials_, node.location.link, {0, kChunkSize});
       if (contents && contents->attributes.size <= kChunkSize)
-        co_return SourceContents{std::move(contents->data)};
+        co_return SourceContents{.data = std::move(contents->data),
+                                 .node = {.attributes = contents->attributes}};
       if (!contents && !contents.has_error_code(ErrorCode::kSymlinkLoop)) co_return contents.error();
     }
     RIDGE_CO_ASSIGN(OpenFile file,
                     co_await client_.open_file(credentials_, node.attributes.inode_id, O_RDONLY));
     const Attributes attributes = file.get_cached_attributes();
-    co_return SourceContents{.file = std::make_unique<StoreSourceFile>(std::move(file), attributes)};
+    co_return SourceContents{.file = std::make_unique<StoreSourceFile>(std::move(file), attributes),
+                             .node = {.attributes = attributes}};
   }
 
-  Task<Status> write_file(CopyLocation location, SourceContents contents, TargetAttributes target) override {
+  Task<Result<std::optional<CopyNode>>> write_file(CopyLocation location, SourceContents contents,
+                                                   TargetAttributes target) override {
     RIDGE_CO_ASSIGN(Link link, co_await resolve_location(location));
     if (contents.file != nullptr && contents.file->is_stream())
       RIDGE_CO_TRY(co_await buffer_stream(contents));
-    Result<Attributes> attributes = co_await store_contents(link, contents, target);
-    if (attributes.has_error_code(ErrorCode::kSymlinkLoop)) {
-      RIDGE_CO_ASSIGN(link,
-                      co_await resolve_parent(names_, credentials_, location.path, SymlinkMode::kFollow));
-      attributes = co_await store_contents(link, contents, target);
+    Result<Attributes> attributes = co_await write_entry(link, contents, target);
+    if (target.should_follow_symlink && attributes.has_error_code(ErrorCode::kSymlinkLoop)) {
+      RIDGE_CO_ASSIGN(link, co_await resolve_parent(names_, credentials_, link.name, SymlinkMode::kFollow,
+                                                    link.directory_id));
+      attributes = co_await write_entry(link, contents, target);
     }
-    if (!attributes) co_return attributes.error();
-    co_return co_await set_attributes(*attributes, target);
+    RIDGE_CO_TRY(attributes);
+    co_return std::optional(CopyNode{std::move(location), *attributes});
   }
 
   Task<Result<CopyNode>> make_directory(CopyLocation location, uint32_t mode) override {
@@ -134,8 +173,8 @@ class StoreEndpoint final : public Endpoint {
     co_return CopyNode{std::move(location), reply.attributes};
   }
 
-  Task<Status> make_special_file(CopyLocation location, Attributes source, std::string symlink_target,
-                                 TargetAttributes target) override {
+  Task<Result<CopyNode>> make_special_file(CopyLocation location, Attributes source,
+                                           std::string symlink_target, TargetAttributes target) override {
     RIDGE_CO_ASSIGN(Link link, co_await resolve_location(location));
     RIDGE_CO_ASSIGN(const InodeReply reply,
                     co_await names_.create({.header = {.credentials = credentials_},
@@ -148,16 +187,13 @@ class StoreEndpoint final : public Endpoint {
                                             .symlink_target = std::move(symlink_target),
                                             .device_number = source.device_number,
                                             .modification_time = target.modification_time}));
-    co_return co_await set_attributes(reply.attributes, target);
+    RIDGE_CO_TRY(co_await set_attributes(reply.attributes, target));
+    co_return CopyNode{std::move(location), reply.attributes};
   }
 
   Task<Status> make_link(const CopyNode& file, CopyLocation location, bool should_overwrite) override {
-    RIDGE_CO_ASSIGN(const StoreEntry entry, co_await resolver_.resolve_entry(
-                                                file.location.path, file.attributes.type == FileType::kSymlink
-                                                                        ? SymlinkMode::kNoFollow
-                                                                        : SymlinkMode::kFollow));
     RIDGE_CO_ASSIGN(const Link link, co_await resolve_location(location));
-    RIDGE_CO_TRY(co_await names_.link(credentials_, entry.attributes.inode_id, link.directory_id, link.name,
+    RIDGE_CO_TRY(co_await names_.link(credentials_, file.attributes.inode_id, link.directory_id, link.name,
                                       should_overwrite));
     co_return {};
   }
@@ -203,20 +239,64 @@ class StoreEndpoint final : public Endpoint {
     co_return {};
   }
 
-  Task<Result<Attributes>> store_contents(const Link& link, SourceContents& contents,
-                                          const TargetAttributes& target) {
-    const PutOptions options{
+  // An existing file keeps its inode, unless that would change another name's contents or expose the new
+  // ones.
+  Task<Result<Attributes>> write_entry(const Link& link, SourceContents& contents,
+                                       const TargetAttributes& target) {
+    PutOptions options{
         .create_mode = target.should_overwrite ? CreateMode::kOpenExisting : CreateMode::kExclusive,
         .mode = target.mode,
         .modification_time = target.modification_time};
+    const bool may_replace =
+        !target.should_follow_symlink || !target.should_update_hard_links || !target.changes.empty();
+    if (target.should_overwrite && may_replace) {
+      Result<InodeReply> existing = Error{ErrorCode::kNotFound, {}};
+      if (!target.is_in_new_directory)
+        existing = co_await names_.lookup(credentials_, link.directory_id, link.name);
+      if (!existing && !existing.has_error_code(ErrorCode::kNotFound)) co_return existing.error();
+      if (!existing || (existing->attributes.type == FileType::kSymlink && !target.should_follow_symlink))
+        options.create_mode = CreateMode::kReplace;
+      else if (must_replace(existing->attributes, target))
+        co_return co_await replace_file(link, existing->attributes, contents, target);
+    }
+    RIDGE_CO_ASSIGN(Attributes attributes, co_await store_contents(link, contents, options));
+    RIDGE_CO_TRY(co_await set_attributes(attributes, target));
+    co_return attributes;
+  }
+
+  bool must_replace(const Attributes& existing, const TargetAttributes& target) const {
+    return existing.type == FileType::kRegular &&
+           ((existing.link_count > 1 && !target.should_update_hard_links) ||
+            (!target.changes.empty() &&
+             has_wider_permissions(existing, target.changes.front(), credentials_.user_id)));
+  }
+
+  // The new file gets the name only when it has all of its attributes.
+  Task<Result<Attributes>> replace_file(const Link& link, const Attributes& existing,
+                                        SourceContents& contents, TargetAttributes target) {
+    RIDGE_CO_TRY(co_await names_.get_inode(credentials_, existing.inode_id, {.access = kWriteAccess}));
+    inherit_permissions(existing, target);
+    const PutOptions options{.create_mode = CreateMode::kReplace, .mode = S_IRUSR | S_IWUSR};
+    RIDGE_CO_ASSIGN(OpenFile file, co_await client_.create_unnamed_file(credentials_, link, options));
+    RIDGE_CO_TRY(co_await write_extents(file, contents));
+    RIDGE_CO_TRY(co_await file.sync());
+    RIDGE_CO_TRY(co_await set_attributes(file.get_cached_attributes(), target));
+    RIDGE_CO_ASSIGN(Attributes attributes, co_await file.publish());
+    RIDGE_CO_TRY(co_await file.close());
+    co_return attributes;
+  }
+
+  Task<Result<Attributes>> store_contents(const Link& link, SourceContents& contents,
+                                          const PutOptions& options) {
     SourceFile* const source = contents.file.get();
     if (source == nullptr) co_return co_await client_.put_file(credentials_, link, contents.data, options);
 
     // A put is atomic and keeps an existing inode, but needs the size, and reads each chunk with data whole.
-    const Result<InodeReply> existing =
-        co_await names_.lookup_entry(credentials_, link.directory_id, link.name);
+    Result<InodeReply> existing = Error{ErrorCode::kNotFound, {}};
+    if (options.create_mode != CreateMode::kReplace)
+      existing = co_await names_.lookup_entry(credentials_, link.directory_id, link.name);
     if (!existing && !existing.has_error_code(ErrorCode::kNotFound)) co_return existing.error();
-    if (existing && !target.should_overwrite)
+    if (existing && options.create_mode == CreateMode::kExclusive)
       co_return make_error(ErrorCode::kAlreadyExists, "the name already exists");
     if (!source->is_stream() && (existing || !source->is_sparse())) {
       FileSource file_source{source->get_size(), std::bind_front(&SourceFile::read_range, source)};
@@ -247,6 +327,7 @@ class StoreEndpoint final : public Endpoint {
   static Task<Status> write_extents(OpenFile& file, SourceContents& contents) {
     uint64_t written_end = contents.data.size();
     if (written_end > 0) RIDGE_CO_TRY(co_await file.write(0, std::move(contents.data)));
+    if (contents.file == nullptr) co_return {};
     while (true) {
       RIDGE_CO_ASSIGN(FileExtent extent, co_await contents.file->read_next_extent());
       if (extent.data.empty()) break;
