@@ -8,9 +8,13 @@
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "client/namespace/tree_jobs.h"
+#include "protocol/shard_admin_messages.h"
 
 namespace ridge {
 namespace {
+
+constexpr Duration kRecheckPollInterval = 50ms;
+constexpr Duration kRecheckStatusTimeout = 5s;
 
 Task<bool> count_progress(FileBatch& batch, uint64_t success_count) {
   batch.get_report().count_success(success_count);
@@ -59,13 +63,40 @@ Task<Status> print_totals(FileBatch& batch, const StoreEntry& entry) {
   co_return {};
 }
 
+// After a server is declared failed, the stored counts of a shard are too low until it has checked that
+// server's files.
+Task<> wait_for_recheck(FileBatch& batch, ShardId shard_id) {
+  ClusterConnection& connection = batch.get_session().get_connection();
+  const GetShardStatusRequest request{.map_epoch = connection.get_map()->epoch};
+  while (!batch.is_stopping()) {
+    const std::optional<Result<ShardStatus>> status =
+        co_await with_timeout(kRecheckStatusTimeout, connection.call_shard(shard_id, request));
+    if (!status || !*status) {
+      print_error(fmt::format(
+          "shard {} does not answer, so the counts of unprotected and lost files are lower bounds",
+          shard_id));
+      co_return;
+    }
+    if ((*status)->unchecked_target_count == 0) co_return;
+    co_await sleep_for(kRecheckPollInterval);
+  }
+}
+
 Task<Status> run_du(FileBatch& batch, const FileArguments& /*arguments*/) {
-  if (const auto names = list_down_servers(*batch.get_session().get_connection().get_map()); !names.empty()) {
+  const std::shared_ptr<const ClusterMap> map = batch.get_session().get_connection().get_map();
+  if (const auto names = list_down_servers(*map); !names.empty()) {
     print_error(
         fmt::format("the counts treat the unreachable servers {} as intact; 'ridge resync wait' does not",
                     fmt::join(names, " ")));
   }
-  return batch.visit_entries({Selection::Types::kAll}, std::bind_front(print_totals, std::ref(batch)));
+  if (std::ranges::count(map->targets, TargetState::kFailed, &TargetInfo::state) > 0) {
+    TaskGroup waits;
+    for (uint32_t id = 1; id <= map->get_shard_count(); ++id)
+      waits.spawn(wait_for_recheck(batch, ShardId{id}));
+    co_await waits.join();
+  }
+  co_return co_await batch.visit_entries({Selection::Types::kAll},
+                                         std::bind_front(print_totals, std::ref(batch)));
 }
 
 }  // namespace

@@ -258,8 +258,19 @@ Status MirrorService::check_split_quota(Transaction& transaction, const Inode& i
   const Usage growth =
       get_content_usage(make_split_layout(inode.contents.layout, mirror_id).mirrors, mirror->size) +
       Usage{.file_count = 1};
-  RIDGE_TRY(state_.shard.get_quotas().check_growth(transaction, get_parent_id(new_inode), growth));
-  return state_.shard.get_quotas().check_owner_growth(transaction, inode, growth);
+  Inode remainder = inode;
+  std::erase_if(remainder.contents.layout.mirrors, [&](const Mirror& other) {
+    return other.id == mirror_id || other.source_mirror_id == mirror_id;
+  });
+  // A quota that contains both files also loses the stored bytes of the mirror.
+  const Usage net_growth =
+      growth -
+      Usage{.stored_bytes = std::min(growth.stored_bytes,
+                                     (get_charge(inode).usage - get_charge(remainder).usage).stored_bytes)};
+  QuotaEnforcer& quotas = state_.shard.get_quotas();
+  RIDGE_TRY(quotas.check_growth(transaction, get_parent_id(new_inode), growth, {get_parent_id(inode)}));
+  RIDGE_TRY(quotas.check_growth(transaction, get_parent_id(new_inode), net_growth));
+  return quotas.check_owner_growth(transaction, inode, net_growth);
 }
 
 Status MirrorService::split_file(Transaction& transaction, Inode& inode, MirrorId mirror_id,
@@ -305,7 +316,7 @@ Result<ChangeMirrorsReply> MirrorService::decide_change(RequestContext& context,
   if (new_inode != nullptr) {
     RIDGE_TRY(split_file(context.transaction, inode, change.mirror_id, unconfirmed_mirror_ids, *new_inode));
     reply.new_inode_id = new_inode->id;
-  } else if (change.is_dry_run || adds_mirror(change)) {
+  } else if (change.is_dry_run || adds_mirror(change) || change.flags.is_nosync.value_or(false)) {
     ReadOnlyChunkStore store(state_, context.transaction, inode);
     LayoutEditor editor(layout, store, state_.map_tracker.update_map(context.transaction));
     RIDGE_TRY(apply_change(editor, layout, change, unconfirmed_mirror_ids));
