@@ -70,14 +70,15 @@ def test_directory_is_not_copied_through_a_symbolic_link(shared_cluster, trees):
 
 
 @pytest.mark.parametrize("option", ["-a", "-r"])
-def test_copy_into_a_hard_link_snapshot_keeps_its_source(shared_cluster, shared_mounts, store_directory, option):
+def test_copy_into_a_snapshot_keeps_its_source(shared_cluster, shared_mounts, store_directory, option):
     root = shared_mounts[0] / store_directory.lstrip("/")
     for name in ("run", "snapshot"):
         (root / name).mkdir()
     (root / "run/previous").write_bytes(b"step 1")
     os.link(root / "run/previous", root / "snapshot/checkpoint")
     (root / "run/checkpoint").write_bytes(b"step 2")
-    shared_cluster.run("cp", option, "-T", f"ridge:{store_directory}/run", f"ridge:{store_directory}/snapshot")
+    store = f"ridge:{store_directory}"
+    shared_cluster.run("cp", option, "-T", f"{store}/run", f"{store}/snapshot")
     expected = {"previous": b"step 1", "checkpoint": b"step 2"}
     assert read_contents(root / "run") == read_contents(root / "snapshot") == expected
 
@@ -127,7 +128,7 @@ def test_replaced_source_is_copied_with_its_own_mode_and_links(shared_cluster, t
         (staging / f"latest-{index}").rename(source / f"latest-{index}")
     assert process.wait(timeout=120) in (0, 3)
     assert {path.read_bytes() for path in copy.glob("stable-*")} == {b"public"}
-    assert not [path for path in copy.iterdir() if path.read_bytes() == b"secret" and path.stat().st_mode & 0o77]
+    assert {path.read_bytes() for path in copy.iterdir() if path.stat().st_mode & 0o77} == {b"public"}
 
 
 def test_private_contents_do_not_enter_a_public_file(shared_cluster, trees):
@@ -148,7 +149,7 @@ def test_repeated_archive_copy_keeps_the_inode(shared_cluster, store_directory, 
     for contents in (b"first", b"second"):
         (tmp_path / "file").write_bytes(contents)
         shared_cluster.run("cp", "-a", "-T", tmp_path, f"ridge:{store_directory}/copy")
-        inode_ids.add(shared_cluster.run_json("stat", f"ridge:{store_directory}/copy/file")[0]["inode_id"])
+        inode_ids.add(shared_cluster.run_json("stat", f"ridge:{store_directory}/copy/file")[0]["inode"])
     assert len(inode_ids) == 1
 
 

@@ -86,3 +86,17 @@ def test_user_key_reads_only_its_own_quotas(cluster, tmp_path):
                                  (["get", "--user", 1001, "ridge:/"], 2),
                                  (["get", "--user", 1, "--group", 1], 2)):
         cluster.run("--config", key_path, "quota", *arguments, exit_code=exit_code)
+
+
+def test_split_needs_stored_bytes_only_in_another_tree(cluster):
+    for path in ("ridge:/tree", "ridge:/other"):
+        cluster.run("mkdir", path)
+    cluster.write_file("/tree/file", b"x" * 1000)
+    cluster.wait_for_resync()
+    cluster.run("quota", "set", "ridge:/tree", "--stored-bytes", 2000)
+    cluster.run("quota", "set", "ridge:/other", "--stored-bytes", 999)
+    cluster.run("quota", "set", "--user", os.geteuid(), "--stored-bytes", 2000)
+    split = ("mirror", "split", "--mirror-id", 2, "ridge:/tree/file", "-f")
+    assert b"quota exceeded" in cluster.run(*split, "ridge:/other/copy", exit_code=3).stderr
+    cluster.run(*split, "ridge:/tree/copy")
+    assert cluster.run_json("quota", "get", "ridge:/tree")[0]["stored_bytes"] == 2000

@@ -192,3 +192,20 @@ def test_du_follows_resync_and_losses(start_cluster, tmp_path: Path):
     cluster.run("server", "fail", "storage-0", "storage-1")
     wait_until(lambda: cluster.get_status()["lost_file_count"] == 10, "the files are lost")
     check_totals(10, 10)
+
+
+@pytest.mark.slow
+def test_du_counts_all_lost_files_right_after_a_server_fails(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=3)
+    cluster.run("policy", "set", "ridge:/", "-N", 1)
+    for index in range(4000):
+        (tmp_path / str(index)).write_bytes(b"x")
+    for index in range(10):
+        cluster.run("cp", "-r", tmp_path, f"ridge:/{index}")
+    cluster.run("quota", "set", "ridge:/")
+    cluster.run_local("kill", "storage-0")
+    cluster.run("server", "fail", "storage-0")
+    totals = get_totals(cluster, "/")
+    cluster.run("repair", "wait", "--timeout", "60s", exit_code=None)
+    assert totals == get_totals(cluster, "/")
+    assert totals[-1] > 0
