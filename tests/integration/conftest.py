@@ -2,8 +2,6 @@
 
 import contextlib
 import os
-import re
-import shutil
 import uuid
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -12,9 +10,8 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness import Argument, Cluster  # noqa: E402
+from harness import Argument, Cluster, manage_cluster  # noqa: E402
 
-CRASH_PATTERN = re.compile(r"assertion.* failed|Sanitizer|runtime error:|terminate called", re.IGNORECASE)
 MAX_WORKER_COUNT = 12
 
 
@@ -26,23 +23,6 @@ def pytest_xdist_auto_num_workers() -> int:
     """Follows the CPU affinity, which pytest-xdist ignores if psutil is installed."""
     # Many tests wait for a timeout, so two more workers keep the cores busy.
     return min(len(os.sched_getaffinity(0)) + 2, MAX_WORKER_COUNT)
-
-
-@contextlib.contextmanager
-def manage_cluster(directory: Path) -> Iterator[Cluster]:
-    """Stops the cluster at the end, deletes its data, and fails if one of its nodes crashed."""
-    cluster = Cluster(directory)
-    try:
-        yield cluster
-    finally:
-        cluster.close()
-        print(cluster.read_log_tails())  # pytest shows it only for a failed test.
-        for pattern in ("meta-*", "storage-*"):
-            for data_directory in directory.glob(pattern):
-                shutil.rmtree(data_directory, ignore_errors=True)
-    for log_path in directory.glob("logs/*.log"):
-        log_text = log_path.read_text(errors="replace")
-        assert not CRASH_PATTERN.search(log_text), f"a node crashed; see {log_path}"
 
 
 def start_nodes(cluster: Cluster, storage_count: int, meta_count: int, *options: Argument) -> Cluster:

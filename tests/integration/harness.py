@@ -3,6 +3,8 @@
 import contextlib
 import json
 import os
+import re
+import shutil
 import subprocess
 import sys
 import threading
@@ -18,6 +20,7 @@ RIDGE = BUILD_DIRECTORY / "ridge"
 IS_SANITIZED = Path(sys.executable).name == "sanitized_python"
 # Only detects hangs, so it is far above the duration of any command.
 COMMAND_TIMEOUT_S = 300
+CRASH_PATTERN = re.compile(r"assertion.* failed|Sanitizer|runtime error:|terminate called", re.IGNORECASE)
 
 Argument = str | bytes | int | os.PathLike[str]
 JsonObject = dict[str, Any]
@@ -164,3 +167,20 @@ class Cluster:
             )
         if (self.directory / "local.toml").exists():
             self.run_local("down")
+
+
+@contextlib.contextmanager
+def manage_cluster(directory: Path) -> Iterator[Cluster]:
+    """Stops the cluster at the end, deletes its data, and fails if one of its nodes crashed."""
+    cluster = Cluster(directory)
+    try:
+        yield cluster
+    finally:
+        cluster.close()
+        print(cluster.read_log_tails())  # pytest shows it only for a failed test.
+        for pattern in ("meta-*", "storage-*"):
+            for data_directory in directory.glob(pattern):
+                shutil.rmtree(data_directory, ignore_errors=True)
+    for log_path in directory.glob("logs/*.log"):
+        log_text = log_path.read_text(errors="replace")
+        assert not CRASH_PATTERN.search(log_text), f"a node crashed; see {log_path}"

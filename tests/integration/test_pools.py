@@ -3,9 +3,8 @@
 import os
 
 import pytest
-from conftest import manage_cluster
 from file_trees import make_bytes
-from harness import wait_until
+from harness import manage_cluster, wait_until
 from test_maintenance import run_load, write_tree
 from test_monitoring import get_http_address, scrape_metrics
 from test_power_cut import follow_runbook
