@@ -33,7 +33,7 @@ struct TargetScanStep {
       slice_mask &= UINT64_MAX << end_slice;
       const uint64_t end_offset = end_slice * slice_size;
       for (offset = std::max(offset, first_slice * slice_size); offset < end_offset;) {
-        if (record_bytes >= kScanStepBytes || (record_bytes > 0 && get_time() >= deadline)) return offset;
+        if (record_bytes >= max_record_bytes || (record_bytes > 0 && get_time() >= deadline)) return offset;
         offset = has_first_chunks ? scan_first_chunks(group, offset, end_offset)
                                   : scan_later_chunks(group, offset, end_offset);
       }
@@ -55,7 +55,7 @@ struct TargetScanStep {
     if (inodes.empty()) return end_offset;
     ChunkTable::Page page =
         state.chunks.scan_chunks(transaction, inodes.front(), group.first_chunk_index + offset,
-                                 group.first_chunk_index + end_offset, SIZE_MAX, kScanStepBytes);
+                                 group.first_chunk_index + end_offset, SIZE_MAX, max_record_bytes);
     state.statistics.scanned_record_count += page.chunks.size();
     for (const Chunk& chunk : page.chunks) record_bytes += estimate_record_size(chunk);
     add_file(inodes.front(), std::move(page.chunks));
@@ -81,6 +81,7 @@ struct TargetScanStep {
   FileState& state;
   Transaction& transaction;
   const TargetSet& target_ids;
+  uint64_t max_record_bytes;
   std::vector<FileChunks> files;
   uint64_t record_bytes = 0;
   TimePoint deadline = get_time() + kScanStepTime;
@@ -119,11 +120,11 @@ std::optional<Inode> FileState::find_file(Transaction& transaction, InodeId inod
 }
 
 std::vector<FileChunks> FileState::scan_target_chunks(Transaction& transaction, const TargetSet& target_ids,
-                                                      std::string& cursor) {
+                                                      std::string& cursor, uint64_t max_record_bytes) {
   // A step that ended inside a group has appended the next offset in it to the cursor of the TargetIndex.
   const std::string start_cursor = cursor;
   cursor.resize(std::min(cursor.size(), kGroupSuffixSize));
-  TargetScanStep step{*this, transaction, target_ids};
+  TargetScanStep step{*this, transaction, target_ids, std::min(max_record_bytes, kScanStepBytes)};
   for (const auto [group, slice_mask] :
        target_index.find_groups(transaction, target_ids, cursor, statistics.scanned_record_count)) {
     const std::string suffix = make_key(group.first_inode_id, group.first_chunk_index);

@@ -46,9 +46,9 @@ struct FileState {
   // Returns nullopt if there is no such regular file.
   std::optional<Inode> find_file(Transaction& transaction, InodeId inode_id);
   // Returns the chunks with a blob on `target_ids` in the next few groups of the TargetIndex, and advances
-  // `cursor` as TargetIndex::scan_groups() does.
+  // `cursor` as TargetIndex::scan_groups() does. It stops early after `max_record_bytes`.
   std::vector<FileChunks> scan_target_chunks(Transaction& transaction, const TargetSet& target_ids,
-                                             std::string& cursor);
+                                             std::string& cursor, uint64_t max_record_bytes = UINT64_MAX);
   // Makes blobs that passed GrantTable::check_claim() live. Those that the transaction does not attach are
   // deleted. Their targets are in the connection's map.
   void claim_blobs(Transaction& transaction, std::span<const BlobRef> blobs);

@@ -103,6 +103,42 @@ SIMULATION_TEST_F(WorkOfOneServer, ItsDeletionsCostNothingWhileItIsDown) {
   co_await expect_clean_check();
 }
 
+class RestartScan : public FileCluster {
+ protected:
+  // Returns during the scan for a restart of `server`, which is then paused, so that the scan cannot proceed.
+  Task<> stall_scan(std::string server) {
+    cluster->get_host(server).kill();
+    cluster->start_node(server);
+    while ((co_await get_counters()).unchecked_target_count == 0) co_await sleep_for(100us);
+    cluster->get_host(server).pause();
+  }
+};
+
+SIMULATION_TEST_F(RestartScan, DoesNotDelayTheScanOfAFailure) {
+  co_await start_cluster({.storage_count = 3, .shard_count = 1});
+  const std::vector<TestFile> files = co_await put_files(3000, 10, kThreeMirrors);
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  const std::string restarted_server = co_await get_server(files[0], 1);
+  const std::string failed_server = co_await get_server(files[0], 2);
+  co_await stall_scan(restarted_server);
+  TaskGroup tasks;
+  tasks.spawn(destroy_server(failed_server));
+  std::optional<WaitOutcome> outcome;
+  tasks.spawn(store_result(wait_for_resync(), outcome));
+  co_await sleep_for(1500ms);
+  const ShardStatus status = co_await get_counters();
+  EXPECT_GT(status.unchecked_target_count, 0);
+  EXPECT_EQ(status.counts.degraded_file_count, files.size());
+  EXPECT_EQ(outcome, std::nullopt);
+
+  co_await restart_leader();
+  cluster->get_host(restarted_server).resume();
+  co_await tasks.join();
+  EXPECT_NE(outcome, WaitOutcome::kProtected);
+  while ((co_await get_counters()).unchecked_target_count > 0) co_await sleep_for(1s);
+  co_await expect_clean_check();
+}
+
 SIMULATION_TEST_F(ClusterStatus, AWaitNoticesAServerThatStopsDuringIt) {
   co_await start_cluster();
   const TestFile file = co_await put_protected_file("early", 1000, kTwoMirrors);

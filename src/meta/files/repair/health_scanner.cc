@@ -7,6 +7,15 @@ namespace ridge {
 namespace {
 
 constexpr Duration kFailedPassDelay = 500ms;
+// A request can wait for one step of each shard on its thread, so routine steps are short.
+constexpr uint64_t kRoutineStepBytes = 32 * kKiB;
+
+using PassKind = MapTracker::PassKind;
+
+std::string make_cursor_key(PassKind kind) {
+  const std::string key = make_key(FileKey::kScanCursor);
+  return kind == PassKind::kRoutine ? key : key + 'f';
+}
 
 }  // namespace
 
@@ -19,7 +28,8 @@ struct HealthScanner::ChunkCheck {
 
 HealthScanner::HealthScanner(FileState& state) : state_(state) {
   tasks_.spawn(complete_target_index());
-  tasks_.spawn(run_passes());
+  tasks_.spawn(run_passes(PassKind::kFailure));
+  tasks_.spawn(run_passes(PassKind::kRoutine));
 }
 
 Task<> HealthScanner::complete_target_index() {
@@ -30,19 +40,16 @@ Task<> HealthScanner::complete_target_index() {
   }
 }
 
-Task<> HealthScanner::run_passes() {
+Task<> HealthScanner::run_passes(PassKind kind) {
+  MapTracker& tracker = state_.map_tracker;
   while (true) {
-    while (state_.map_tracker.count_unchecked_targets() == 0) {
-      co_await state_.map_tracker.get_change_condition().wait();
-    }
     MapTracker::Pass pass;
-    std::string cursor;
-    {
-      const BackgroundTransaction transaction(state_.leadership);
-      pass = state_.map_tracker.begin_pass(*transaction);
-      cursor = transaction->get(make_key(FileKey::kScanCursor)).value_or("");
-    }
-    if (!co_await run_pass(std::move(pass), std::move(cursor))) co_await sleep_for(kFailedPassDelay);
+    if (tracker.count_unchecked_targets() > 0)
+      pass = tracker.begin_pass(*BackgroundTransaction(state_.leadership), kind);
+    if (pass.target_ids.empty())
+      co_await tracker.get_change_condition().wait();
+    else if (!co_await run_pass(kind, std::move(pass)))
+      co_await sleep_for(kFailedPassDelay);
   }
 }
 
@@ -63,12 +70,14 @@ void HealthScanner::recheck_chunks(Transaction& transaction, std::span<const Chu
   }
 }
 
-Task<bool> HealthScanner::run_pass(MapTracker::Pass pass, std::string cursor) {
+Task<bool> HealthScanner::run_pass(PassKind kind, MapTracker::Pass pass) {
+  std::string cursor = BackgroundTransaction(state_.leadership)->get(make_cursor_key(kind)).value_or("");
   bool is_complete = true;
   do {
     co_await state_.leadership.yield_to_requests();
     const std::vector<FileChunks> files =
-        state_.scan_target_chunks(*BackgroundTransaction(state_.leadership), pass.target_ids, cursor);
+        state_.scan_target_chunks(*BackgroundTransaction(state_.leadership), pass.target_ids, cursor,
+                                  kind == PassKind::kRoutine ? kRoutineStepBytes : UINT64_MAX);
     const auto list_verified_blobs = [&](const Chunk& chunk) {
       std::vector<SizedBlob> blobs =
           pass.verified_target_ids.empty() ? std::vector<SizedBlob>() : list_blobs(chunk);
@@ -97,6 +106,8 @@ Task<bool> HealthScanner::run_pass(MapTracker::Pass pass, std::string cursor) {
           if (is_missing == sized.blob.is_missing) continue;
           (is_missing ? check.missing_blob_ids : check.present_blob_ids).push_back(sized.blob.blob_id);
         }
+        if (pass.is_verification_only && check.missing_blob_ids.empty() && check.present_blob_ids.empty())
+          checks.pop_back();
       }
     }
     co_await state_.leadership.wait_for_capacity();
@@ -108,8 +119,8 @@ Task<bool> HealthScanner::run_pass(MapTracker::Pass pass, std::string cursor) {
       state_.map_tracker.repeat_verification(*transaction, pass.verified_target_ids);
       is_complete = false;
     }
-    transaction->put(make_key(FileKey::kScanCursor), cursor);
-    if (cursor.empty()) state_.map_tracker.end_pass(*transaction);
+    transaction->put(make_cursor_key(kind), cursor);
+    if (cursor.empty()) state_.map_tracker.end_pass(*transaction, kind);
   } while (!cursor.empty());
   co_return is_complete;
 }

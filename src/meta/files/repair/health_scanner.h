@@ -15,9 +15,9 @@ class HealthScanner {
   struct ChunkCheck;
 
   Task<> complete_target_index();
-  Task<> run_passes();
+  Task<> run_passes(MapTracker::PassKind kind);
   // Returns false if a target could not be asked.
-  Task<bool> run_pass(MapTracker::Pass pass, std::string cursor);
+  Task<bool> run_pass(MapTracker::PassKind kind, MapTracker::Pass pass);
   void recheck_chunks(Transaction& transaction, std::span<const ChunkCheck> checks);
 
   FileState& state_;

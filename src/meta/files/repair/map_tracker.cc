@@ -121,7 +121,8 @@ bool MapTracker::can_verify(size_t target_index) const {
 void MapTracker::update_unchecked_targets() {
   unchecked_target_ids_.clear();
   for (uint32_t index = 0; index < record_.marks.size(); ++index) {
-    if (record_.marks[index].is_in_pass || record_.marks[index].needs_recheck || can_verify(index))
+    const TargetMark& mark = record_.marks[index];
+    if (mark.is_in_pass || mark.is_in_failure_pass || mark.needs_recheck || can_verify(index))
       unchecked_target_ids_.insert(TargetId{index + 1});
   }
 }
@@ -144,31 +145,53 @@ Task<bool> MapTracker::wait_for_passes(TimePoint deadline) {
   co_return true;
 }
 
-MapTracker::Pass MapTracker::get_pass() const {
-  Pass pass;
+MapTracker::Pass MapTracker::get_pass(PassKind kind) const {
+  const bool is_routine = kind == PassKind::kRoutine;
+  Pass pass{.is_verification_only = is_routine && record_.is_verification_only};
   for (uint32_t index = 0; index < record_.marks.size(); ++index) {
-    if (record_.marks[index].is_in_pass) pass.target_ids.insert(TargetId{index + 1});
-    if (record_.marks[index].is_verified_in_pass) pass.verified_target_ids.insert(TargetId{index + 1});
+    const TargetMark& mark = record_.marks[index];
+    if (is_routine ? mark.is_in_pass : mark.is_in_failure_pass) pass.target_ids.insert(TargetId{index + 1});
+    if (is_routine && mark.is_verified_in_pass) pass.verified_target_ids.insert(TargetId{index + 1});
   }
   return pass;
 }
 
-MapTracker::Pass MapTracker::begin_pass(Transaction& transaction) {
-  update_map(transaction);
-  if (std::ranges::none_of(record_.marks, &TargetMark::is_in_pass) && count_unchecked_targets() > 0) {
-    for (size_t index = 0; index < record_.marks.size(); ++index) {
-      TargetMark& mark = record_.marks[index];
-      mark.is_verified_in_pass = can_verify(index);
-      mark.needs_verification &= !mark.is_verified_in_pass;
-      mark.is_in_pass = std::exchange(mark.needs_recheck, false) || mark.is_verified_in_pass;
-    }
-    store_record(transaction);
+// These two return true if they have begun a pass.
+bool MapTracker::select_routine_targets() {
+  if (std::ranges::any_of(record_.marks, &TargetMark::is_in_pass)) return false;
+  record_.is_verification_only = true;
+  for (size_t index = 0; index < record_.marks.size(); ++index) {
+    TargetMark& mark = record_.marks[index];
+    const bool is_rechecked = !mark.is_failed && std::exchange(mark.needs_recheck, false);
+    record_.is_verification_only &= !is_rechecked || RIDGE_IS_BUG_PLANTED("routine-pass-keeps-flags");
+    mark.is_verified_in_pass = can_verify(index);
+    mark.needs_verification &= !mark.is_verified_in_pass;
+    mark.is_in_pass = is_rechecked || mark.is_verified_in_pass;
   }
-  return get_pass();
+  return std::ranges::any_of(record_.marks, &TargetMark::is_in_pass);
 }
 
-void MapTracker::end_pass(Transaction& transaction) {
-  for (TargetMark& mark : record_.marks) mark.is_in_pass = mark.is_verified_in_pass = false;
+bool MapTracker::select_failed_targets() {
+  if (std::ranges::any_of(record_.marks, &TargetMark::is_in_failure_pass)) return false;
+  for (TargetMark& mark : record_.marks)
+    mark.is_in_failure_pass = mark.is_failed && std::exchange(mark.needs_recheck, false);
+  return std::ranges::any_of(record_.marks, &TargetMark::is_in_failure_pass);
+}
+
+MapTracker::Pass MapTracker::begin_pass(Transaction& transaction, PassKind kind) {
+  update_map(transaction);
+  if (kind == PassKind::kRoutine ? select_routine_targets() : select_failed_targets())
+    store_record(transaction);
+  return get_pass(kind);
+}
+
+void MapTracker::end_pass(Transaction& transaction, PassKind kind) {
+  for (TargetMark& mark : record_.marks) {
+    if (kind == PassKind::kRoutine)
+      mark.is_in_pass = mark.is_verified_in_pass = false;
+    else
+      mark.is_in_failure_pass = false;
+  }
   store_record(transaction);
 }
 

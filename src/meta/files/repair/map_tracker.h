@@ -15,10 +15,15 @@ namespace ridge {
 // stays out of date, however often targets or leaders change.
 class MapTracker {
  public:
+  // One pass of each kind runs at a time. kFailure has the newly failed targets and waits for no server.
+  // kRoutine has those that restarted, returned, found corruption, or began or ended a drain.
+  enum class PassKind : uint8_t { kRoutine, kFailure };
+
   // The targets of one pass over the TargetIndex.
   struct Pass {
     TargetSet target_ids;
-    TargetSet verified_target_ids;  // These are also asked for their blobs.
+    TargetSet verified_target_ids;      // These are also asked for their blobs.
+    bool is_verification_only = false;  // No flag changes unless a blob is missing or has returned.
   };
 
   MapTracker(Transaction& transaction, ClusterConnection& connection, const GrantTable& grants);
@@ -43,7 +48,7 @@ class MapTracker {
   uint64_t get_reconcile_sequence(TargetId target_id) const {
     return record_.marks.at(to_integer(target_id) - 1).reconcile_sequence;
   }
-  // Repeats the checks of the present pass for these targets.
+  // Repeats the checks of the routine pass for these targets.
   void repeat_verification(Transaction& transaction, const TargetSet& target_ids);
 
   // Makes the next pass derive all flags again, and ask every target for its blobs.
@@ -51,8 +56,7 @@ class MapTracker {
   // The same, before the tracker is constructed.
   static void schedule_full_verification(Transaction& transaction);
 
-  // The targets that are in the present pass, or ready for the next. They include each unverified one that is
-  // up.
+  // The targets that are in a pass, or ready for the next. They include each unverified one that is up.
   const TargetSet& get_unchecked_targets() const { return unchecked_target_ids_; }
   uint64_t count_unchecked_targets() const { return unchecked_target_ids_.size(); }
   bool has_down_target() const { return has_down_target_; }
@@ -62,9 +66,9 @@ class MapTracker {
   bool is_unverified(TargetId target_id) const;
   bool has_unverified_up_target() const;
   // Returns the unfinished pass, or else begins one. It is empty if there is no work.
-  Pass begin_pass(Transaction& transaction);
-  Pass get_pass() const;
-  void end_pass(Transaction& transaction);
+  Pass begin_pass(Transaction& transaction, PassKind kind);
+  Pass get_pass(PassKind kind = PassKind::kRoutine) const;
+  void end_pass(Transaction& transaction, PassKind kind);
   Condition& get_change_condition() { return changed_; }
 
  private:
@@ -76,21 +80,25 @@ class MapTracker {
     bool needs_recheck = false;
     bool needs_verification = false;
     bool has_late_blob = false;  // Only up to format version 4. It is read as `needs_verification`.
-    bool is_in_pass = false;
+    bool is_in_pass = false;     // Of kRoutine.
     bool is_verified_in_pass = false;
     bool refuses_blobs = false;  // Unlike the first two, a new leader's older map does not clear it.
     PoolId pool_id{};            // It changes when a disk claims an id that a restore has reserved.
     PlacementGroupId group_id{};
+    bool is_in_failure_pass = false;
   };
 
   struct Record {
     uint64_t map_epoch = 0;
-    std::vector<TargetMark> marks;    // Parallel to ClusterMap::targets.
-    bool has_checked_copies = false;  // False in format version 3, which lacked mark_omitted_bytes().
+    std::vector<TargetMark> marks;      // Parallel to ClusterMap::targets.
+    bool has_checked_copies = false;    // False in format version 3, which lacked mark_omitted_bytes().
+    bool is_verification_only = false;  // Of the routine pass.
   };
 
   void adopt_map(Transaction& transaction);
   bool update_mark(TargetMark& mark, const TargetInfo& target) const;
+  bool select_routine_targets();
+  bool select_failed_targets();
   bool can_verify(size_t target_index) const;
   void update_unchecked_targets();
   void store_record(Transaction& transaction);
