@@ -282,3 +282,16 @@ def test_removed_lost_file_is_cleared_while_it_is_open(start_cluster: Callable[.
         cluster.wait_for_resync()
         cluster.run("repair", "wait", "--timeout", "2m")
         cluster.run("fsck")
+
+
+def test_failure_beside_a_restart_is_repaired(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster()
+    contents = upload_protected_files(cluster, tmp_path, 100, MIB)
+    restarted_names = [f"storage-{index}" for index in range(1, 12)]
+    cluster.run_local("kill", *restarted_names)
+    cluster.run_local("start", *restarted_names)
+    destroy_servers(cluster, "storage-0")
+    cluster.wait_for_resync()
+    cluster.run("fsck")
+    cluster.run_local("wipe", *restarted_names[:2])
+    assert download_files(cluster, tmp_path) == contents
