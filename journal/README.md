@@ -139,6 +139,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [521](521-delegated-content-leases.md) One renewal for all shards
 - [522](522-concurrent-directory-moves.md) Directory moves without a serial lock
 - [523](523-default-shard-count.md) The default shard count
+- [486](486-scan-for-failures.md) A failure has its own scan
 
 ## The mount
 
