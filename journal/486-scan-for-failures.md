@@ -16,4 +16,4 @@ that ignores the routine pass, because it would call files protected whose blobs
 ## Limits
 
 The map does not distinguish corruption from a restart, so a corrupt blob's repair can still wait for one routine pass.
-The effect on the latency of requests has not been measured.
+[580](580-fair-queues.md) has the effect on the latency of requests.

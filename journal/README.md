@@ -71,6 +71,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [437](437-space-for-new-mirrors.md) Space for new mirrors
 - [455](455-resync-by-user-keys.md) Resync by writers with a user key
 - [456](456-maintenance.md) Maintenance of a rack
+- [486](486-scan-for-failures.md) A failure has its own scan
 - [530](530-placement-groups.md) Placement groups, and the parity of a large cluster
 - [531](531-pools.md) Pools
 
@@ -139,7 +140,8 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [521](521-delegated-content-leases.md) One renewal for all shards
 - [522](522-concurrent-directory-moves.md) Directory moves without a serial lock
 - [523](523-default-shard-count.md) The default shard count
-- [486](486-scan-for-failures.md) A failure has its own scan
+- [580](580-fair-queues.md) Fair queues, and scans that yield
+- [581](581-rate-limits.md) `ridge limit`
 
 ## The mount
 

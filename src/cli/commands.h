@@ -12,6 +12,7 @@ void add_key_commands(CommandLine& command_line);
 void add_layout_commands(CommandLine& command_line);
 void add_listing_commands(CommandLine& command_line);
 void add_local_commands(CommandLine& command_line);
+void add_limit_commands(CommandLine& command_line);
 void add_maintenance_commands(CommandLine& command_line);
 void add_metadata_commands(CommandLine& command_line);
 void add_mirror_commands(CommandLine& command_line);

@@ -100,6 +100,7 @@ int main(int argument_count, char** arguments) {
   add_top_command(command_line);
   add_server_commands(command_line);
   add_maintenance_commands(command_line);
+  add_limit_commands(command_line);
   add_repair_commands(command_line);
   add_metadata_commands(command_line);
   add_upgrade_commands(command_line);

@@ -10,6 +10,7 @@
 #include "client/namespace/path_resolution.h"
 #include "client/open_file_handle.h"
 #include "client/oversized_put.h"
+#include "cluster/rate_limiter.h"
 
 namespace ridge {
 namespace {
@@ -38,6 +39,12 @@ Status require_layout(const InodeReply& reply) {
   RIDGE_TRY(require_regular_file(reply.attributes));
   if (!reply.layout) return Error{ErrorCode::kProtocol, "the reply to an open has no layout"};
   return {};
+}
+
+Task<Result<ByteChain>> read_within_limit(RateLimiter& limiter, const FileSource& source, ByteRange range) {
+  Result<ByteChain> data = co_await source.read_range(range);
+  if (data) co_await limiter.admit_own_call(0, data->size());
+  co_return data;
 }
 
 Task<Result<ByteChain>> slice_data(const ByteChain& data, ByteRange range) {
@@ -193,8 +200,12 @@ Task<Result<Attributes>> Client::put_file(Credentials credentials, Link link, Fi
   if (options.create_mode == CreateMode::kUnnamed)
     co_return Error{ErrorCode::kInvalidArgument, "a put needs a name"};
   RIDGE_CO_TRY(check_file_range(0, source.size));
+  FileSource limited_source{
+      source.size,
+      std::bind_front(read_within_limit, std::ref(get_connection().get_rate_limiter()), std::cref(source)),
+      source.data_chunk_indexes, source.is_sparse};
   RIDGE_CO_ASSIGN(const std::optional<Attributes> attributes,
-                  co_await implementation_->putter.put_file(credentials, link, source, options));
+                  co_await implementation_->putter.put_file(credentials, link, limited_source, options));
   if (attributes) co_return *attributes;
   co_return co_await put_oversized_file(*this, credentials, link, source, options);
 }
@@ -224,6 +235,7 @@ Task<Result<FileContents>> Client::get_file(Credentials credentials, Link link, 
     RIDGE_CO_TRY(require_layout(reply));
     FileReader reader(context, credentials, std::move(reply));
     Result<FileContents> contents = co_await reader.read_atomically(range);
+    if (contents) co_await get_connection().get_rate_limiter().admit_own_call(0, contents->data.size());
     if (!contents.has_error_code(ErrorCode::kStaleHandle) || attempt_count == kMaxGetAttemptCount)
       co_return contents;
   }

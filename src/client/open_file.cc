@@ -2,6 +2,7 @@
 
 #include "client/open_file_handle.h"
 #include "client/save_check.h"
+#include "cluster/rate_limiter.h"
 
 namespace ridge {
 namespace {
@@ -114,6 +115,12 @@ Attributes OpenFile::get_cached_attributes() const {
 }
 
 Task<Result<ByteChain>> OpenFile::read(uint64_t offset, uint64_t size) {
+  Result<ByteChain> data = co_await read_without_limit(offset, size);
+  co_await handle_->context.connection->get_rate_limiter().admit_own_call(1, data ? data->size() : 0);
+  co_return data;
+}
+
+Task<Result<ByteChain>> OpenFile::read_without_limit(uint64_t offset, uint64_t size) {
   Handle& handle = *handle_;
   RIDGE_CO_TRY(handle.require_access(kReadAccess));
   if (size > kMaxReadSize) {
@@ -161,6 +168,7 @@ Task<Result<ByteChain>> OpenFile::read_generation(ByteRange range, std::optional
   RIDGE_CO_TRY(handle_->require_access(kReadAccess));
   Result<FileContents> contents = co_await handle_->reader.read(range);
   if (!contents) co_return co_await handle_->describe_error(contents.error());
+  co_await handle_->context.connection->get_rate_limiter().admit_own_call(1, contents->data.size());
   // Generations only rise, so that of the last page bounds those of the earlier ones.
   const uint64_t present_generation = contents->attributes.data_generation;
   if (!generation) generation = present_generation;
@@ -191,6 +199,7 @@ void OpenFile::set_writer_credentials(Credentials credentials) {
 Task<Status> OpenFile::write(uint64_t offset, ByteChain data, WriteSource source) {
   RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
   RIDGE_CO_TRY(check_file_range(offset, data.size()));
+  co_await handle_->context.connection->get_rate_limiter().admit_own_call(1, data.size());
   const Status status = co_await handle_->writer->write(handle_->caller, offset, std::move(data), source);
   if (!status) co_return co_await handle_->describe_error(status.error());
   co_return {};
@@ -199,6 +208,7 @@ Task<Status> OpenFile::write(uint64_t offset, ByteChain data, WriteSource source
 Task<Status> OpenFile::append(ByteChain data, WriteSource source, bool is_continued) {
   RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
   RIDGE_CO_TRY(check_append_size(data.size()));
+  co_await handle_->context.connection->get_rate_limiter().admit_own_call(1, data.size());
   const Status status =
       co_await handle_->writer->append(handle_->caller, std::move(data), source, is_continued);
   if (!status) co_return co_await handle_->describe_error(status.error());

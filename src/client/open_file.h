@@ -143,6 +143,8 @@ class OpenFile {
   Task<Result<Attributes>> publish(std::optional<CreateMode> create_mode = {});
 
  private:
+  Task<Result<ByteChain>> read_without_limit(uint64_t offset, uint64_t size);
+
   std::unique_ptr<Handle> handle_;
 };
 

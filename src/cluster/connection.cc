@@ -4,6 +4,7 @@
 
 #include "cluster/leader_locator.h"
 #include "cluster/map_changes.h"
+#include "cluster/rate_limiter.h"
 #include "cluster/reachability_reporter.h"
 #include "cluster/running_clock.h"
 #include "protocol/lease_messages.h"
@@ -244,6 +245,8 @@ class ClusterConnection::Implementation {
 Task<Result<std::unique_ptr<ClusterConnection>>> ClusterConnection::connect(ConnectionOptions options) {
   if (options.meta_addresses.empty())
     co_return make_error(ErrorCode::kInvalidArgument, "no address of a metadata node is configured");
+  if (options.load_owner && options.key.identity.role == Role::kUser)
+    options.load_owner->user_id = options.key.identity.user_id;
   auto implementation = std::make_unique<Implementation>(std::move(options));
   if (const Status status = co_await implementation->start(); !status)
     co_return add_context(status.error(), "cannot connect to the cluster");
@@ -252,7 +255,9 @@ Task<Result<std::unique_ptr<ClusterConnection>>> ClusterConnection::connect(Conn
 
 ClusterConnection::ClusterConnection(std::unique_ptr<Implementation> implementation)
     : implementation_(std::move(implementation)),
-      load_reporter_(*this, implementation_->options_.client_name) {
+      load_reporter_(*this, implementation_->options_.client_name,
+                     implementation_->options_.load_owner.value_or(LoadOwner()).user_id),
+      rate_limiter_(std::make_unique<RateLimiter>(*this, implementation_->options_.load_owner)) {
   if (implementation_->options_.key.identity.role >= ReportUnreachableRequest::kMinimumRole)
     implementation_->reporter_.emplace(*this);
 }

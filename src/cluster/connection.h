@@ -12,6 +12,8 @@
 
 namespace ridge {
 
+class RateLimiter;
+
 struct ConnectionOptions {
   std::vector<Address> meta_addresses;  // Of thread 0 of some metadata nodes.
   Key key;
@@ -22,7 +24,7 @@ struct ConnectionOptions {
   Duration shard_timeout = 60s;
   WriteShapeOptions write_shape;
   std::string client_name;  // For load reports.
-  // If set, the requests for names and contents are reported as its load.
+  // If set, the requests for names and contents are reported as its load, and its rate limits apply.
   std::optional<LoadOwner> load_owner;
 };
 
@@ -80,6 +82,7 @@ class ClusterConnection {
 
   RpcClient& get_rpc_client();
   LoadReporter& get_load_reporter() { return load_reporter_; }
+  RateLimiter& get_rate_limiter() { return *rate_limiter_; }
 
  private:
   class Implementation;
@@ -94,6 +97,7 @@ class ClusterConnection {
 
   std::unique_ptr<Implementation> implementation_;
   LoadReporter load_reporter_;
+  std::unique_ptr<RateLimiter> rate_limiter_;
 };
 
 }  // namespace ridge

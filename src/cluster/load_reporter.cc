@@ -14,7 +14,13 @@ Load measure_request(TimePoint start_time, uint64_t read_bytes, uint64_t written
   return {1, read_bytes, written_bytes, static_cast<uint64_t>((get_time() - start_time) / 1us)};
 }
 
+LoadReporter::LoadReporter(ClusterConnection& connection, std::string client_name, uint32_t user_id)
+    : connection_(connection),
+      client_name_(std::move(client_name)),
+      flow_id_{user_id, static_cast<uint64_t>(get_runtime().get_wall_time().time_since_epoch().count())} {}
+
 void LoadReporter::add_load(const LoadOwner& owner, const Load& load) {
+  if (load.read_bytes + load.written_bytes > 0) flow_id_.user_id = owner.user_id;
   if (pending_loads_.size() < kMaxReportedLoadCount || pending_loads_.contains(owner))
     pending_loads_[owner] += load;
   if (tasks_.size() == 0) tasks_.spawn(send_reports());

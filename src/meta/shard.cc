@@ -9,6 +9,7 @@
 #include "meta/path_validator.h"
 #include "meta/quota/quota_enforcer.h"
 #include "meta/records.h"
+#include "meta/request_scheduler.h"
 #include "meta/session_table.h"
 
 namespace ridge {
@@ -58,6 +59,11 @@ void Shard::add_read_capabilities(const Identity& identity, uint32_t owner_user_
     }
     std::ranges::sort(chunk.capabilities, {}, &ReadCapability::blob_id);
   }
+}
+
+Task<> Shard::wait_for_scan_turn() {
+  co_await leadership_.yield_to_requests();
+  if (scheduler_ != nullptr) co_await scheduler_->wait_for_scan_turn();
 }
 
 Task<Status> Shard::check_reachability(const Caller& caller, InodeId inode_id) {

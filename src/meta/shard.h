@@ -31,6 +31,7 @@ class IntentLocks;
 class LockHolders;
 class PathValidator;
 class QuotaEnforcer;
+class RequestScheduler;
 class SessionTable;
 
 // Valid inside one transaction.
@@ -126,6 +127,9 @@ class Shard {
   AcknowledgementGate* get_acknowledgement_gate() { return acknowledgement_gate_; }
   void set_acknowledgement_gate(AcknowledgementGate& gate) { acknowledgement_gate_ = &gate; }
   void set_path_validator(PathValidator& validator) { path_validator_ = &validator; }
+  void set_scheduler(RequestScheduler& scheduler) { scheduler_ = &scheduler; }
+  // Suspends before a short step of a scan that no repair waits for. Such scans yield to clients.
+  Task<> wait_for_scan_turn();
 
  private:
   friend class AuditScope;
@@ -167,6 +171,7 @@ class Shard {
   std::vector<std::function<void(Transaction&)>> flush_hooks_;
   AcknowledgementGate* acknowledgement_gate_ = nullptr;
   PathValidator* path_validator_ = nullptr;
+  RequestScheduler* scheduler_ = nullptr;
   Status admission_status_;
   std::unique_ptr<SessionTable> sessions_;
   std::unique_ptr<LockHolders> lock_holders_;

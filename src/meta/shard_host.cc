@@ -8,6 +8,7 @@
 #include "meta/jobs/step_runner.h"
 #include "meta/leases/range_lease_service.h"
 #include "meta/namespace/namespace.h"
+#include "meta/request_scheduler.h"
 #include "meta/session_table.h"
 
 namespace ridge {
@@ -21,13 +22,15 @@ class ShardService final : public LeaderService {
  public:
   ShardService(Leadership& leadership, RpcServer& server, ClusterConnection& connection,
                const ShardOptions& options, const FileOptions& file_options, ShardServiceMap& leaders,
-               Semaphore& job_turns)
+               RequestScheduler& scheduler)
       : leaders_(leaders),
         shard_(leadership, connection, options, server.get_cluster_secret()),
         files_(shard_, file_options),
         namespace_(shard_, files_),
-        step_runner_(namespace_, job_turns),
+        step_runner_(namespace_),
         service_(server, get_route(shard_.get_id())) {
+    shard_.set_scheduler(scheduler);
+    service_.set_request_gate(std::bind_front(&RequestScheduler::admit_request, &scheduler));
     files_.add_handlers(service_, namespace_);
     namespace_.add_handlers(service_);
     step_runner_.add_handlers(service_);
@@ -214,7 +217,7 @@ class ShardHost::Implementation {
 
   std::unique_ptr<LeaderService> create_service(Leadership& leadership) {
     return std::make_unique<ShardService>(leadership, server_, connection_, options_, file_options_, leaders_,
-                                          job_turns_);
+                                          scheduler_);
   }
 
  private:
@@ -244,7 +247,7 @@ class ShardHost::Implementation {
   ShardOptions options_;
   FileOptions file_options_;
   ShardServiceMap leaders_;
-  Semaphore job_turns_{1};
+  RequestScheduler scheduler_;
   RpcService service_;
 };
 

@@ -15,11 +15,28 @@
 namespace ridge {
 
 // Cluster-wide values. They travel with the map, and each change raises its epoch.
+// A job, or without a `job_id` a user.
+struct LimitSubject {
+  uint32_t user_id = 0;
+  std::string job_id;
+
+  auto operator<=>(const LimitSubject&) const = default;
+};
+
+// A rate of 0 is no cap.
+struct RateLimit {
+  LimitSubject subject;
+  uint64_t operations_per_second = 0;
+  uint64_t bytes_per_second = 0;
+};
+
 struct ClusterSettings {
   Policy default_policy;  // Of the root directory, fixed at format time.
   bool is_resync_paused = false;
-  uint64_t scrub_sequence = 0;  // Rises with each StartScrubRequest.
-  uint64_t reserved_bytes = 0;  // Only up to format version 4. It is read as that of kDefaultPool.
+  uint64_t scrub_sequence = 0;         // Rises with each StartScrubRequest.
+  uint64_t reserved_bytes = 0;         // Only up to format version 4. It is read as that of kDefaultPool.
+  std::vector<RateLimit> rate_limits;  // Sorted by subject.
+  uint64_t limit_command_epoch = 0;    // Of the last SetRateLimitRequest.
 };
 
 // The reply to a change: a map epoch that includes it.

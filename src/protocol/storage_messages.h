@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/flow_id.h"
 #include "base/ids.h"
 #include "layout/blob_receipt.h"
 #include "layout/pool_id.h"
@@ -52,6 +53,7 @@ struct PutBlobRequest {
   bool needs_fingerprint = false;
   std::vector<PoolId>
       redundancy_pool_ids;  // Where `redundancy_bytes` will be stored. Empty means kDefaultPool.
+  FlowId flow_id;           // The target replaces the user with that of a user key.
 };
 
 struct ReadBlobReply {
@@ -82,6 +84,7 @@ struct ReadBlobRequest {
   std::string mask_token;
   // With `mask_token`: the target rebuilds the blob from the other units, or fails with kDataUnavailable.
   bool should_rebuild = false;
+  FlowId flow_id;  // As in PutBlobRequest.
 };
 
 // Deletes blobs. Unknown ids are ignored, so it is safe to retry. A deleted blob may reappear after a crash,

@@ -7,6 +7,7 @@
 #include "protocol/session_messages.h"
 #include "root/format_upgrade.h"
 #include "root/key_registry.h"
+#include "root/limit_registry.h"
 #include "root/load_registry.h"
 #include "root/maintenance_registry.h"
 #include "root/meta_membership.h"
@@ -45,6 +46,17 @@ Description describe_request(const SetMaintenanceRequest& request) {
                                   : "--domain " + request.domain_name;
   if (request.duration == 0s) return {"maintenance stop", servers};
   return {"maintenance start", fmt::format("--duration {}s {}", to_seconds(request.duration), servers)};
+}
+
+Description describe_request(const SetRateLimitRequest& request) {
+  const LimitSubject& subject = request.subject;
+  std::string arguments = subject.job_id.empty() ? fmt::format("--user {}", subject.user_id)
+                                                 : "--job " + subject.job_id.substr(0, kMaxLoadNameLength);
+  if (request.operations_per_second == 0 && request.bytes_per_second == 0) return {"limit remove", arguments};
+  if (request.operations_per_second)
+    arguments += fmt::format(" --operations {}", *request.operations_per_second);
+  if (request.bytes_per_second) arguments += fmt::format(" --bandwidth {}", *request.bytes_per_second);
+  return {"limit set", arguments};
 }
 
 Description describe_request(const RemoveMetaNodeRequest& request) {
@@ -108,6 +120,8 @@ class RootService final : public LeaderService {
     add_handler(&keys_, &KeyRegistry::list_keys);
     add_handler(&loads_, &LoadRegistry::add_report);
     add_handler(&loads_, &LoadRegistry::get_load);
+    add_audited_handler(&limits_, &LimitRegistry::set_limit);
+    add_handler(&limits_, &LimitRegistry::take_tokens);
     add_handler(&audit_log_, &AuditLog::read_page);
     add_audited_handler(&upgrade_, &FormatUpgrade::finalize_upgrade);
 #ifdef RIDGE_NEXT_RELEASE
@@ -267,6 +281,7 @@ class RootService final : public LeaderService {
   RevocationRecovery revocations_;
   WriteSetAssigner write_sets_;
   LoadRegistry loads_;
+  LimitRegistry limits_{state_};
   RpcService service_;
 };
 

@@ -19,7 +19,7 @@ Result<const HandlerTable::Entry*> find_handler(const HandlerTable& table, const
   return &entry->second;
 }
 
-Task<> run_request(const HandlerTable::Entry& entry, IncomingRequest request) {
+Task<> run_request(const HandlerTable& table, const HandlerTable::Entry& entry, IncomingRequest request) {
   absl::Cleanup report_cancellation = [&request] {
     request.origin->send_reply(
         request.call_id,
@@ -34,7 +34,12 @@ Task<> run_request(const HandlerTable::Entry& entry, IncomingRequest request) {
     if (reply_bytes > 0) request.origin->release_reply(request.route, reply_bytes);
   };
   // A handler that may block leaves the stack of its connection first.
-  if (get_current_domain() != TaskDomain::kShared) co_await yield_now();
+  if (std::optional<Task<>> turn =
+          table.gate ? table.gate(request.origin->get_identity(), request.method, request.message)
+                     : std::nullopt)
+    co_await *turn;
+  else if (get_current_domain() != TaskDomain::kShared)
+    co_await yield_now();
   Result<EncodedMessage> reply =
       co_await entry.handler(request.origin->get_identity(), std::move(request.message));
   std::move(report_cancellation).Cancel();
@@ -69,7 +74,7 @@ void RpcDispatcher::dispatch(IncomingRequest request) {
   }
   HandlerTable& table = *entry->second;
   if (const auto handler = find_handler(table, request)) {
-    table.running_handlers.spawn(run_request(**handler, std::move(request)));
+    table.running_handlers.spawn(run_request(table, **handler, std::move(request)));
   } else {
     if (handler.has_error_code(ErrorCode::kPermissionDenied) && get_time() >= next_warning_time_) {
       next_warning_time_ = get_time() + 1s;
@@ -94,6 +99,7 @@ class RpcService::Implementation {
   }
 
   HandlerTable::Entry& get_entry(MethodId method) { return table_.entries.at(method); }
+  void set_request_gate(RequestGate gate) { table_.gate = std::move(gate); }
 
  private:
   std::shared_ptr<RpcDispatcher> dispatcher_;
@@ -109,6 +115,8 @@ RpcService::~RpcService() = default;
 void RpcService::add_encoded_handler(MethodId method, Role minimum_role, EncodedHandler handler) {
   implementation_->add_handler(method, {minimum_role, std::move(handler)});
 }
+
+void RpcService::set_request_gate(RequestGate gate) { implementation_->set_request_gate(std::move(gate)); }
 
 void RpcService::set_reply_estimator(MethodId method, ReplyEstimator estimator) {
   implementation_->get_entry(method).reply_estimator = estimator;

@@ -58,6 +58,7 @@ struct HandlerTable {
 
   // Running handlers refer to their entry, so entries must not move.
   absl::node_hash_map<MethodId, Entry> entries;
+  RpcService::RequestGate gate;
   TaskGroup running_handlers;
 };
 

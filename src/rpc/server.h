@@ -82,6 +82,7 @@ Status check_role(const Identity& identity, MethodId method, Role minimum_role);
 class RpcService {
  public:
   using EncodedHandler = std::function<Task<Result<EncodedMessage>>(const Identity&, ReceivedMessage)>;
+  using RequestGate = std::function<std::optional<Task<>>(const Identity&, MethodId, const ReceivedMessage&)>;
   using ReplyEstimator = uint64_t (*)(const ReceivedMessage& request);
 
   // Takes `route` over from any service that has it.
@@ -108,6 +109,9 @@ class RpcService {
   // Makes the handler of `method` wait until its connection has memory for a reply of the estimated size.
   // Its requests may then start out of order.
   void set_reply_estimator(MethodId method, ReplyEstimator estimator);
+  // Starts each handler after the task, if any, that `gate` returns for its request. That task must suspend.
+  // Requests may then start out of order.
+  void set_request_gate(RequestGate gate);
 
  private:
   template <RpcRequest Request, typename Handler>

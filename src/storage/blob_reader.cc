@@ -19,7 +19,7 @@ constexpr int kMaxAttemptCount = 2;
 }  // namespace
 
 Task<Result<Record>> BlobReader::read_blob(BlobId blob_id, DiskClass disk_class, uint32_t offset,
-                                           uint32_t length) {
+                                           uint32_t length, FlowId flow_id) {
   for (int failure_count = 0;;) {
     const std::optional<BlobLocation> location = index_.find_blob(blob_id);
     if (!location) co_return make_missing_blob_error(blob_id);
@@ -27,7 +27,7 @@ Task<Result<Record>> BlobReader::read_blob(BlobId blob_id, DiskClass disk_class,
     const uint32_t start = std::min<uint32_t>(offset, location->blob_size);
     const uint32_t size = std::min<uint32_t>(length, location->blob_size - start);
 
-    const DiskScheduler::Permit permit = co_await scheduler_.acquire_read(disk_class, size);
+    const DiskScheduler::Permit permit = co_await scheduler_.acquire_read(disk_class, size, flow_id);
     const Result<std::shared_ptr<DiskFile>> file = co_await directory_.get_segment(location->segment_id);
     if (!index_.is_current(blob)) continue;
     if (file.has_error_code(ErrorCode::kNotFound))

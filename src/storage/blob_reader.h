@@ -18,7 +18,7 @@ class BlobReader {
   // Returns the header and the part of the range that lies inside the blob. It follows a blob that moves, and
   // reads twice before it reports damage. Errors: kNotFound; kCorrupt; kIo.
   Task<Result<Record>> read_blob(BlobId blob_id, DiskClass disk_class, uint32_t offset = 0,
-                                 uint32_t length = kMaxBlobSize);
+                                 uint32_t length = kMaxBlobSize, FlowId flow_id = {});
 
   // Returns what read_blob() would for each of `blobs`, a result of take_read_group(), usually with one read.
   Task<std::vector<Result<Record>>> read_group(std::span<const IndexedBlob> blobs, DiskClass disk_class);

@@ -152,14 +152,14 @@ Task<Status> BlobStore::write_blob(Record& record, const PutBlobRequest& request
 
   const Status status =
       co_await append_record(record, get_disk_class(request.io_class, DiskClass::kClientWrite),
-                             uses_reserve ? DataAge::kReserved : DataAge::kNew);
+                             uses_reserve ? DataAge::kReserved : DataAge::kNew, request.flow_id);
   if (!status) resync_cache_.remove_blob(blob_id);
   co_return status;
 }
 
-Task<Status> BlobStore::append_record(Record& record, DiskClass disk_class, DataAge age) {
+Task<Status> BlobStore::append_record(Record& record, DiskClass disk_class, DataAge age, FlowId flow_id) {
   std::optional<DiskScheduler::Permit> permit;
-  auto admission = engine_.scheduler.acquire_write(disk_class, record.header.blob_size);
+  auto admission = engine_.scheduler.acquire_write(disk_class, record.header.blob_size, flow_id);
   if (options_.shares_server && engine_.budget.get_claimed_bytes() > kLongQueueBytes)
     permit = co_await with_timeout(kLongQueueTimeout, std::move(admission));
   else
@@ -235,7 +235,8 @@ Task<Result<ReadBlobReply>> BlobStore::read_blob(ReadBlobRequest request) {
     const bool is_coalesced = request.io_class == IoClass::kResync && request.length == blob_size &&
                               blob_size <= ReadCoalescer::kMaxCoalescedBlobSize;
     auto read = is_coalesced ? read_coalescer_.read_blob(blob_id)
-                             : engine_.reader.read_blob(blob_id, disk_class, request.offset, request.length);
+                             : engine_.reader.read_blob(blob_id, disk_class, request.offset, request.length,
+                                                        request.flow_id);
     Result<Record> result = co_await read;
     if (!result && engine_.index.get_damaged_blob_ids().contains(blob_id))
       RIDGE_CO_TRY(co_await damage_recorder_.wait_for_record());

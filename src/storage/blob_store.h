@@ -64,7 +64,7 @@ class BlobStore {
   Task<Result<bool>> find_duplicate(const Record& record, DiskClass disk_class);
   Task<Status> wait_for_space(uint64_t byte_count, const PutBlobRequest& request);
   Task<Status> write_blob(Record& record, const PutBlobRequest& request);
-  Task<Status> append_record(Record& record, DiskClass disk_class, DataAge age);
+  Task<Status> append_record(Record& record, DiskClass disk_class, DataAge age, FlowId flow_id);
   Task<> verify_blob(BlobId blob_id, Status& status);
   bool is_intact(BlobId blob_id) const;
 

@@ -14,6 +14,7 @@ constexpr Duration kWriterIdleTimeout = 1s;
 
 void DiskScheduler::Releaser::operator()(DiskScheduler* scheduler) {
   window_permit.reset();
+  reader_permit.reset();
   if (is_client_write) scheduler->client_write_cost_ -= cost;
   (is_reserved ? scheduler->reserved_cost_ : scheduler->active_cost_) -= cost;
   scheduler->start_times_.erase(scheduler->start_times_.find(start_time));
@@ -28,9 +29,7 @@ DiskScheduler::Permit DiskScheduler::make_permit(uint64_t cost, bool is_reserved
 uint64_t DiskScheduler::get_pending_cost() const {
   uint64_t cost = active_cost_ + reserved_cost_ + resync_read_window_.get_waiting_cost() +
                   resync_write_window_.get_waiting_cost();
-  for (const Queue& queue : queues_) {
-    for (const Request& request : queue.requests) cost += request.cost;
-  }
+  for (const Queue& queue : queues_) cost += queue.requests.sum_costs();
   return cost;
 }
 
@@ -38,16 +37,21 @@ Duration DiskScheduler::get_oldest_permit_age() const {
   return start_times_.empty() ? 0s : get_time() - *start_times_.begin();
 }
 
-Task<DiskScheduler::Permit> DiskScheduler::acquire_read(DiskClass disk_class, uint64_t byte_count) {
+Task<DiskScheduler::Permit> DiskScheduler::acquire_read(DiskClass disk_class, uint64_t byte_count,
+                                                        FlowId flow_id) {
+  if (disk_class == DiskClass::kClientRead)
+    return acquire_client_read_permit(kReadCost + byte_count, flow_id);
   if (disk_class != DiskClass::kResync) return acquire_permit(disk_class, kReadCost + byte_count);
   return acquire_resync_permit(resync_read_window_, kReadCost + byte_count, 0);
 }
 
-Task<DiskScheduler::Permit> DiskScheduler::acquire_write(DiskClass disk_class, uint64_t byte_count) {
+Task<DiskScheduler::Permit> DiskScheduler::acquire_write(DiskClass disk_class, uint64_t byte_count,
+                                                         FlowId flow_id) {
   const bool has_writers =
       client_write_cost_ > 0 || get_time() < last_client_write_time_ + kWriterIdleTimeout;
   if (disk_class != DiskClass::kResync || !has_writers)
-    return acquire_permit(disk_class, kWriteCost + byte_count);
+    return acquire_permit(disk_class, kWriteCost + byte_count,
+                          disk_class == DiskClass::kClientWrite ? flow_id : FlowId());
   // The clients' own queue must not take the share of resync.
   const uint64_t share_cost = client_write_cost_ * kWeights[to_integer(DiskClass::kResync)] /
                               kWeights[to_integer(DiskClass::kClientWrite)];
@@ -62,7 +66,16 @@ Task<DiskScheduler::Permit> DiskScheduler::acquire_resync_permit(LatencyWindow& 
   co_return permit;
 }
 
-Task<DiskScheduler::Permit> DiskScheduler::acquire_permit(DiskClass disk_class, uint64_t cost) {
+Task<DiskScheduler::Permit> DiskScheduler::acquire_client_read_permit(uint64_t cost, FlowId flow_id) {
+  ReaderWindows::Permit reader_permit =
+      co_await reader_windows_.acquire_permit(flow_id.user_id, cost, client_write_cost_);
+  Permit permit = co_await acquire_permit(DiskClass::kClientRead, cost, flow_id);
+  permit.get_deleter().reader_permit = std::move(reader_permit);
+  co_return permit;
+}
+
+Task<DiskScheduler::Permit> DiskScheduler::acquire_permit(DiskClass disk_class, uint64_t cost,
+                                                          FlowId flow_id) {
   if (disk_class == DiskClass::kClientRead && reserved_cost_ + cost <= kReservedReadCost)
     co_return make_permit(cost, true);
   Queue& queue = queues_[to_integer(disk_class)];
@@ -70,7 +83,7 @@ Task<DiskScheduler::Permit> DiskScheduler::acquire_permit(DiskClass disk_class, 
   queue.virtual_time = std::max(queue.virtual_time, virtual_time_);
   Request request;
   request.cost = cost;
-  queue.requests.push_back(request);
+  queue.requests.push_entry(flow_id, request);
   grant_requests();
   co_await request.granted.wait();
   co_return std::move(request.permit);
@@ -78,11 +91,12 @@ Task<DiskScheduler::Permit> DiskScheduler::acquire_permit(DiskClass disk_class, 
 
 void DiskScheduler::grant_requests() {
   while (true) {
-    Queue& queue = *std::ranges::min_element(queues_, {}, [](const Queue& candidate) {
-      return candidate.requests.empty() ? UINT64_MAX : candidate.virtual_time;
+    Queue& queue = *std::ranges::min_element(queues_, {}, [](Queue& candidate) {
+      return candidate.requests.find_front() == nullptr ? UINT64_MAX : candidate.virtual_time;
     });
-    if (queue.requests.empty()) return;
-    Request& request = queue.requests.front();
+    FairQueue::Entry* const entry = queue.requests.find_front();
+    if (entry == nullptr) return;
+    auto& request = static_cast<Request&>(*entry);
     // Smaller requests do not pass a large one, which would starve it.
     if (active_cost_ > 0 && active_cost_ + request.cost > kMaxActiveCost) return;
     queue.requests.pop_front();

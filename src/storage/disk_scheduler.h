@@ -3,19 +3,21 @@
 #include <absl/container/btree_set.h>
 
 #include <array>
-#include <boost/intrusive/list.hpp>
 #include <cstdint>
 #include <memory>
 
+#include "runtime/fair_queue.h"
 #include "runtime/synchronization.h"
 #include "storage/latency_window.h"
+#include "storage/reader_windows.h"
 
 namespace ridge::storage {
 
 enum class DiskClass : uint8_t { kClientRead = 0, kClientWrite, kResync, kCompaction, kScrub };
 
 // Bounds the work that one disk has in progress, and shares it between the classes by weight (start-time fair
-// queueing). A class that has no work leaves its share to the others. It must outlive its permits.
+// queueing), and within a class between users and clients. Whoever has no work leaves a share to the others.
+// It must outlive its permits.
 class DiskScheduler {
  public:
   // A cost is in bytes, and includes one of these for the operation. Writes share their device requests.
@@ -35,12 +37,13 @@ class DiskScheduler {
     TimePoint start_time;
     bool is_client_write = false;
     std::optional<LatencyWindow::Permit> window_permit;
+    ReaderWindows::Permit reader_permit;
   };
   // Hold it until the operation has completed.
   using Permit = std::unique_ptr<DiskScheduler, Releaser>;
 
-  Task<Permit> acquire_read(DiskClass disk_class, uint64_t byte_count);
-  Task<Permit> acquire_write(DiskClass disk_class, uint64_t byte_count);
+  Task<Permit> acquire_read(DiskClass disk_class, uint64_t byte_count, FlowId flow_id = {});
+  Task<Permit> acquire_write(DiskClass disk_class, uint64_t byte_count, FlowId flow_id = {});
 
   // Returns the cost of the permits that are held or waited for.
   uint64_t get_pending_cost() const;
@@ -48,18 +51,17 @@ class DiskScheduler {
   Duration get_oldest_permit_age() const;
 
  private:
-  struct Request
-      : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-    uint64_t cost = 0;
+  struct Request : FairQueue::Entry {
     Permit permit{nullptr, Releaser{0, false}};
     Event granted;
   };
   struct Queue {
-    boost::intrusive::list<Request, boost::intrusive::constant_time_size<false>> requests;
+    FairQueue requests;
     uint64_t virtual_time = 0;
   };
 
-  Task<Permit> acquire_permit(DiskClass disk_class, uint64_t cost);
+  Task<Permit> acquire_permit(DiskClass disk_class, uint64_t cost, FlowId flow_id = {});
+  Task<Permit> acquire_client_read_permit(uint64_t cost, FlowId flow_id);
   Task<Permit> acquire_resync_permit(LatencyWindow& window, uint64_t cost, uint64_t guaranteed_cost);
   Permit make_permit(uint64_t cost, bool is_reserved);
   void grant_requests();
@@ -70,6 +72,7 @@ class DiskScheduler {
   uint64_t reserved_cost_ = 0;
   uint64_t client_write_cost_ = 0;  // A part of `active_cost_`.
   TimePoint last_client_write_time_ = TimePoint::min();
+  ReaderWindows reader_windows_;
   LatencyWindow resync_read_window_;
   LatencyWindow resync_write_window_;
   absl::btree_multiset<TimePoint> start_times_;

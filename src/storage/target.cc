@@ -90,6 +90,7 @@ class TargetService {
  private:
   Task<Result<PutBlobReply>> put_blob(const Identity& caller, PutBlobRequest request) {
     RIDGE_CO_TRY(authorize_io_class(caller, request.io_class));
+    if (caller.role == Role::kUser) request.flow_id.user_id = caller.user_id;
     const BlobId blob_id = request.blob_id;
     RIDGE_CO_TRY(capabilities_.verify_write_capability(caller, blob_id, request.capability));
     // No shard would ever answer for the grant of such a blob.
@@ -167,6 +168,7 @@ class TargetService {
 
   Task<Result<ReadBlobReply>> read_blob(const Identity& caller, ReadBlobRequest request) {
     RIDGE_CO_TRY(authorize_io_class(caller, request.io_class));
+    if (caller.role == Role::kUser) request.flow_id.user_id = caller.user_id;
     if (!request.mask_token.empty()) co_return co_await masked_reader_.read_blob(caller, std::move(request));
     RIDGE_CO_TRY(capabilities_.verify_read_capability(caller, request.blob_id, request.capability));
     co_return co_await store_.read_blob(request);

@@ -139,6 +139,7 @@ Task<> BlobWriter::put_blob(WriteSet& write_set, Put& put, PutBlobRequest reques
                             Condition& finished) {
   const TimePoint start_time = get_time();
   write_set.record_placement(put.choice.target_id, request.data.size());
+  request.flow_id = connection_.get_load_reporter().get_flow_id();
   put.reply = co_await connection_.call_target(put.choice.target_id, request, options);
   if (*put.reply) {
     write_set.record_latency(put.choice.target_id, get_time() - start_time);

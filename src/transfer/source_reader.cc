@@ -329,6 +329,7 @@ ReadBlobRequest SourceReader::make_request(const Layer& layer, size_t unit_index
 Task<Result<Bytes>> SourceReader::send_request(ClusterConnection& connection, TargetMonitor& monitor,
                                                TargetId target_id, ReadBlobRequest request,
                                                uint64_t blob_size) {
+  request.flow_id = connection.get_load_reporter().get_flow_id();
   if (request.blob_id == kUnsavedBlob.blob_id)
     co_return Error{ErrorCode::kDataUnavailable, "their writer failed to save them"};
   const TimePoint start_time = get_time();

@@ -76,17 +76,25 @@ class Dispatcher {
   template <typename... Parameters>
   void start_unchecked_request(const KernelRequest& request, Task<Status> (*handler)(Request&, Parameters...),
                                std::type_identity_t<Parameters>... arguments) {
-    context_.requests.spawn(run_request(context_, request, handler, std::move(arguments)...));
+    context_.requests.spawn(
+        run_request(context_, request, LimitClass::kExempt, handler, std::move(arguments)...));
   }
 
   // The same for all other requests. It refuses a caller outside the mount's PID namespace. All of those have
   // the thread id 0, so the mount could tell neither their calls apart, nor their groups, signals and write
   // flags.
   template <typename... Parameters>
-  void start_request(const KernelRequest& request, Task<Status> (*handler)(Request&, Parameters...),
+  void start_request(const KernelRequest& request, LimitClass limit_class,
+                     Task<Status> (*handler)(Request&, Parameters...),
                      std::type_identity_t<Parameters>... arguments) {
     if (request.thread_id == 0) return refuse_foreign_caller(request);
-    start_unchecked_request(request, handler, std::move(arguments)...);
+    context_.requests.spawn(run_request(context_, request, limit_class, handler, std::move(arguments)...));
+  }
+
+  template <typename... Parameters>
+  void start_request(const KernelRequest& request, Task<Status> (*handler)(Request&, Parameters...),
+                     std::type_identity_t<Parameters>... arguments) {
+    start_request(request, LimitClass::kOperation, handler, std::move(arguments)...);
   }
 
   void refuse_foreign_caller(const KernelRequest& kernel_request);

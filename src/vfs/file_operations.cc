@@ -486,12 +486,15 @@ Task<Status> clear_set_id_bits(Request& request, OpenFile& file) {
 
 void Dispatcher::start_read(const KernelRequest& request, const FileInfo& info, uint64_t offset,
                             size_t size) {
-  start_request(request, handle_read, info, offset, size);
+  start_request(request, LimitClass::kTransfer, handle_read, info, offset, size);
 }
 
 void Dispatcher::start_write(const KernelRequest& request, const FileInfo& info, uint64_t offset,
                              Bytes data) {
-  start_request(request, handle_write, info, offset, std::move(data));
+  // A delay between the parts of one append would divide it.
+  const bool is_continuation = context_.files.get(info.handle_id)->file.is_append_incomplete();
+  start_request(request, is_continuation ? LimitClass::kExempt : LimitClass::kTransfer, handle_write, info,
+                offset, std::move(data));
 }
 
 void Dispatcher::start_write_back(const KernelRequest& request, uint64_t handle_id, uint64_t offset,
@@ -501,11 +504,12 @@ void Dispatcher::start_write_back(const KernelRequest& request, uint64_t handle_
 
 void Dispatcher::start_copy(const KernelRequest& request, uint64_t source_id, uint64_t source_offset,
                             uint64_t destination_id, uint64_t destination_offset, size_t size) {
-  start_request(request, handle_copy, source_id, source_offset, destination_id, destination_offset, size);
+  start_request(request, LimitClass::kTransfer, handle_copy, source_id, source_offset, destination_id,
+                destination_offset, size);
 }
 
 void Dispatcher::start_fsync(const KernelRequest& request, uint64_t handle_id) {
-  start_request(request, handle_fsync, handle_id);
+  start_request(request, LimitClass::kExempt, handle_fsync, handle_id);
 }
 
 void Dispatcher::start_flush(const KernelRequest& request, const FileInfo& info) {

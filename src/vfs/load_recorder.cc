@@ -1,5 +1,7 @@
 #include "vfs/load_recorder.h"
 
+#include "cluster/rate_limiter.h"
+
 namespace ridge {
 namespace {
 
@@ -26,10 +28,13 @@ Task<> LoadRecorder::find_job(pid_t thread_id, std::shared_ptr<Caller> caller) {
 }
 
 void LoadRecorder::record_load(Caller& caller, const Load& load) {
-  if (caller.early_load)
+  if (caller.early_load) {
     *caller.early_load += load;
-  else
-    reporter_.add_load(caller.owner, load);
+    return;
+  }
+  connection_.get_load_reporter().add_load(caller.owner, load);
+  connection_.get_rate_limiter().charge_usage(caller.owner, load.request_count,
+                                              load.read_bytes + load.written_bytes);
 }
 
 }  // namespace ridge

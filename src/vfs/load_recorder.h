@@ -2,13 +2,14 @@
 
 #include <sys/types.h>
 
-#include "cluster/load_reporter.h"
+#include "cluster/connection.h"
 #include "vfs/bounded_cache.h"
 #include "vfs/caller_inspector.h"
 
 namespace ridge {
 
 // Attributes the kernel's requests to users, and to the jobs in their processes' environments.
+// It reports their load, and charges it to their rate limits.
 class LoadRecorder {
  public:
   struct Caller {
@@ -17,8 +18,8 @@ class LoadRecorder {
     std::optional<Load> early_load = Load();  // Set until the job is known.
   };
 
-  LoadRecorder(LoadReporter& reporter, CallerInspector& inspector)
-      : reporter_(reporter), inspector_(inspector) {}
+  LoadRecorder(ClusterConnection& connection, CallerInspector& inspector)
+      : connection_(connection), inspector_(inspector) {}
 
   // Call it at the start of a request, while the thread exists.
   std::shared_ptr<Caller> identify_caller(pid_t thread_id, uint32_t user_id);
@@ -27,7 +28,7 @@ class LoadRecorder {
  private:
   Task<> find_job(pid_t thread_id, std::shared_ptr<Caller> caller);
 
-  LoadReporter& reporter_;
+  ClusterConnection& connection_;
   CallerInspector& inspector_;
   BoundedCache<pid_t, std::shared_ptr<Caller>> callers_;
   TaskGroup tasks_;

@@ -212,7 +212,7 @@ void Dispatcher::start_getlk(const KernelRequest& request, const FileLock& lock)
 
 void Dispatcher::start_setlk(const KernelRequest& request, uint64_t handle_id, const FileLock& lock,
                              bool should_wait) {
-  start_request(request, handle_setlk, handle_id, lock, should_wait);
+  start_request(request, LimitClass::kExempt, handle_setlk, handle_id, lock, should_wait);
 }
 
 }  // namespace ridge

@@ -20,6 +20,7 @@
 #include "vfs/load_recorder.h"
 #include "vfs/lock_table.h"
 #include "vfs/lookup_opens.h"
+#include "vfs/monitored_kernel_cache.h"
 #include "vfs/page_cache.h"
 #include "vfs/pending_creates.h"
 #include "vfs/query_service.h"
@@ -110,11 +111,12 @@ struct MountContext {
   CallerInspector& inspector;
   PageWatchdog& page_watchdog;
 
-  InodeRefresher refresher{client, kernel_cache};
-  PageCache page_cache{client, kernel_cache, inspector, refresher, page_watchdog};
+  MonitoredKernelCache monitored_cache{kernel_cache};
+  InodeRefresher refresher{client, monitored_cache};
+  PageCache page_cache{client, monitored_cache, inspector, refresher, page_watchdog};
   PrivateMountState private_mount;
   DirectoryNodes directory_nodes;
-  DirectoryRefresher directory_refresher{directory_nodes, kernel_cache, inspector};
+  DirectoryRefresher directory_refresher{directory_nodes, monitored_cache, inspector};
   WalkTracker walks{client, inspector, directory_nodes};
   DirectoryPlacer directory_placer{inspector};
   // The node that the reply to each thread's last request asked the kernel to move.
@@ -158,7 +160,7 @@ struct MountContext {
   // That after each thread's last ESTALE.
   BoundedCache<pid_t, Retry> retries;
   QueryService queries{client};
-  LoadRecorder load_recorder{client.get_connection().get_load_reporter(), inspector};
+  LoadRecorder load_recorder{client.get_connection(), inspector};
   TimePoint next_log_time = TimePoint::min();
 
   TaskGroup background_tasks;

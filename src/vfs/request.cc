@@ -4,6 +4,8 @@
 
 #include <climits>
 
+#include "cluster/rate_limiter.h"
+
 namespace ridge {
 namespace {
 
@@ -192,6 +194,23 @@ Task<Status> Request::wait_for_lost_lock_releases() {
   for (const TimePoint deadline = get_time() + kReleaseTimeout; context_.lost_lock_release_count > 0;) {
     if (!co_await context_.unlock_finished.wait_until(deadline)) break;
   }
+  co_return {};
+}
+
+// The kernel repeats a call only once after ESTALE, and the state for that repetition expires.
+std::optional<Task<Status>> Request::make_limit_wait(LimitClass limit_class) {
+  if (limit_class == LimitClass::kExempt) return std::nullopt;
+  std::optional<Task<>> payment = get_client().get_connection().get_rate_limiter().make_payment_wait(
+      load_caller_->owner, limit_class == LimitClass::kTransfer);
+  if (!payment || is_retry() || context_.refresher.is_refresh_thread(thread_id_)) return std::nullopt;
+  return wait_for_payment(std::move(*payment), limit_class);
+}
+
+Task<Status> Request::wait_for_payment(Task<> payment, LimitClass limit_class) {
+  is_direct_read_ = limit_class == LimitClass::kTransfer;  // It may be one.
+  RIDGE_CO_TRY(
+      co_await run_until_abandoned(context_.monitored_cache.wait_unless_stalled(std::move(payment))));
+  is_direct_read_ = false;
   co_return {};
 }
 

@@ -7,6 +7,9 @@ namespace ridge {
 // The kernel repeats a path lookup within this time after ESTALE, and then uses its result within this time.
 inline constexpr Duration kRetryTime = 2s;
 
+// The caps of `ridge limit` that delay a request. kTransfer waits for both.
+enum class LimitClass : uint8_t { kExempt, kOperation, kTransfer };
+
 // One request of the kernel. It sends exactly one reply.
 //
 // A signal that ends the caller's process also ends its wait. The handler runs on, and its reply is dropped.
@@ -87,6 +90,8 @@ class Request final : private InterruptHandler {
   }
   // close(2) returns before the release of its lost lock, which would fail the process's next call.
   Task<Status> wait_for_lost_lock_releases();
+  // Returns null unless the caller's user or job is over a cap. The task fails only if the caller is killed.
+  std::optional<Task<Status>> make_limit_wait(LimitClass limit_class);
 
  private:
   enum class Kind : uint8_t { kChange, kRepeatable, kPageFault, kLockChange, kLockWait };
@@ -95,6 +100,7 @@ class Request final : private InterruptHandler {
   void record_argument(const EntryReply& entry) { record_argument(entry.attributes); }
   void record_argument(const auto& /*argument*/) {}
   Task<Status> run_until_set(Task<Status> task, const bool& should_cancel);
+  Task<Status> wait_for_payment(Task<> payment, LimitClass limit_class);
   void log_failure(const Error& error) const;
   void reply_with_error(int error_number);
   void mark_as_abandoned();
@@ -135,10 +141,13 @@ Task<> finish_deferred_create(Client& client, Argument& argument) {
 }
 
 template <typename... Parameters>
-Task<> run_request(MountContext& context, KernelRequest kernel_request,
+Task<> run_request(MountContext& context, KernelRequest kernel_request, LimitClass limit_class,
                    Task<Status> (*handler)(Request&, Parameters...),
                    std::type_identity_t<Parameters>... arguments) {
   Request request(context, kernel_request);
+  if (std::optional<Task<Status>> wait = request.make_limit_wait(limit_class)) {
+    if (const Status status = co_await *wait; !status) co_return request.finish(status);
+  }
   if (request.get_context().lost_lock_release_count > 0) {
     const Status status = co_await request.run_until_abandoned(request.wait_for_lost_lock_releases());
     if (!status) co_return request.finish(status);

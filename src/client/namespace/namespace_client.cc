@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/namespace/directory_times.h"
+#include "cluster/rate_limiter.h"
 
 namespace ridge {
 namespace {
@@ -68,6 +69,7 @@ Task<Result<typename Request::Reply>> NamespaceClient::mutate_name(Request& requ
 
 Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, InodeId directory_id,
                                                        std::string name, OpenOptions open) {
+  co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   RIDGE_CO_TRY(validate_name(name));
   if (deferred_creates_.has_name(directory_id, name))
     co_await deferred_creates_.finish_name(directory_id, name);
@@ -114,6 +116,7 @@ Task<Result<InodeReply>> NamespaceClient::lookup(Credentials credentials, InodeI
 
 Task<Result<InodeReply>> NamespaceClient::get_inode(Credentials credentials, InodeId inode_id,
                                                     OpenOptions open) {
+  co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   if (auto reply = open_leased_inode(credentials, inode_id, open)) co_return std::move(*reply);
   open.should_lease = should_lease(open);
   const ShardCaller::PendingOpen pending_open = begin_open(get_shard_id(inode_id), open);
@@ -128,6 +131,7 @@ Task<Result<InodeReply>> NamespaceClient::get_inode(Credentials credentials, Ino
 
 Task<Result<InodeReply>> NamespaceClient::set_attributes(Credentials credentials, InodeId inode_id,
                                                          AttributeChange change, OpenOptions open) {
+  co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   SetAttributesRequest request{{std::move(credentials)}, inode_id, change, open};
   ShardCaller::PendingOpen pending_open = begin_open(get_shard_id(inode_id), open);
   LeaseCache::ChangeScope scope(leases_, get_shard_id(inode_id), request.header);
@@ -140,6 +144,7 @@ Task<Result<InodeReply>> NamespaceClient::set_attributes(Credentials credentials
 }
 
 Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request, bool is_deferred) {
+  co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   RIDGE_CO_TRY(validate_name(request.name));
   if (!is_deferred && deferred_creates_.has_name(request.directory_id, request.name))
     co_await deferred_creates_.finish_name(request.directory_id, request.name);
@@ -209,11 +214,13 @@ Task<Result<InodeReply>> NamespaceClient::make_symlink(Credentials credentials, 
 
 Task<Result<InodeReply>> NamespaceClient::link(Credentials credentials, InodeId inode_id,
                                                InodeId directory_id, std::string name, bool should_replace) {
+  co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   LinkRequest request{{std::move(credentials)}, directory_id, std::move(name), inode_id, should_replace};
   co_return co_await mutate_name(request);
 }
 
 Task<Status> NamespaceClient::remove(RemoveRequest request) {
+  co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   RIDGE_CO_TRY(co_await mutate_name(request));
   caller_.expedite_close_reports();
   co_return {};
@@ -230,6 +237,7 @@ Task<Status> NamespaceClient::remove_directory(Credentials credentials, InodeId 
 
 Task<Status> NamespaceClient::rename(Credentials credentials, Link source, Link destination,
                                      RenameMode mode) {
+  co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   RenameRequest request{{std::move(credentials)}, source.directory_id,         std::move(source.name),
                         destination.directory_id, std::move(destination.name), mode};
   RIDGE_CO_TRY(co_await mutate_name(request));
@@ -237,6 +245,7 @@ Task<Status> NamespaceClient::rename(Credentials credentials, Link source, Link 
 }
 
 Task<Result<DirectoryPage>> NamespaceClient::read_directory_page(ReadDirectoryRequest request) {
+  co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   for (bool was_route_reset = false;;) {
     Result<DirectoryPage> page =
         co_await caller_.call_read(router_.get_shard(request.directory_id, request.cursor), request);
@@ -313,6 +322,7 @@ Task<Result<std::string>> NamespaceClient::get_path(InodeId inode_id) {
 
 Task<Result<std::string>> NamespaceClient::get_xattr(Credentials credentials, InodeId inode_id,
                                                      std::string name) {
+  co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   RIDGE_CO_ASSIGN(
       GetXattrReply reply,
       co_await caller_.call_read(get_shard_id(inode_id),
@@ -322,6 +332,7 @@ Task<Result<std::string>> NamespaceClient::get_xattr(Credentials credentials, In
 
 Task<Result<std::vector<std::string>>> NamespaceClient::list_xattrs(Credentials credentials,
                                                                     InodeId inode_id) {
+  co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   const InodeReply* inode = leases_.find_inode(credentials, inode_id);
   if (inode != nullptr && inode->has_no_xattrs) co_return std::vector<std::string>();
   RIDGE_CO_ASSIGN(ListXattrsReply reply,
@@ -332,6 +343,7 @@ Task<Result<std::vector<std::string>>> NamespaceClient::list_xattrs(Credentials 
 
 Task<Status> NamespaceClient::set_xattr(Credentials credentials, InodeId inode_id, std::string name,
                                         std::optional<std::string> value, XattrCondition condition) {
+  co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   SetXattrRequest request{{std::move(credentials)}, inode_id, std::move(name), std::move(value), condition};
   RIDGE_CO_TRY(co_await caller_.send_mutation(get_shard_id(inode_id), request));
   co_return {};

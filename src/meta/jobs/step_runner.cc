@@ -31,18 +31,13 @@ Task<Status> look_up_path(Namespace& services, const Credentials& credentials) {
 
 }  // namespace
 
-Task<> wait_for_job_turn(Shard& shard, Semaphore& turns) {
-  const Semaphore::Permit permit = co_await turns.acquire();
-  co_await shard.get_leadership().yield_to_requests();
-}
-
 class TreeStepRunner::Step final : public TreeStep {
  public:
   Step(TreeStepRunner& runner, const TreeStepScope& scope) : runner_(runner), scope_(scope) {}
 
   Namespace& get_services() override { return runner_.services_; }
   const TreeStepScope& get_scope() const override { return scope_; }
-  Task<> wait_for_turn() override { return wait_for_job_turn(shard_, runner_.turns_); }
+  Task<> wait_for_turn() override { return shard_.wait_for_scan_turn(); }
 
   Task<Status> run_mutation(absl::FunctionRef<void(RequestContext&)> body, ReplyBarrier& barrier) override {
     const auto run_body = [&](RequestContext& context) -> Result<std::string> {
@@ -77,8 +72,7 @@ void TreeStepRunner::add_handlers(RpcService& service) {
   service.add_handler(this, &TreeStepRunner::finish_directory);
   service.add_handler(this, &TreeStepRunner::end_job);
   Shard& shard = services_.shard;
-  service.add_handler<MeasureFilesRequest>(
-      std::bind_front(handle_measure_files, std::ref(shard), std::ref(turns_)));
+  service.add_handler<MeasureFilesRequest>(std::bind_front(handle_measure_files, std::ref(shard)));
   service.add_handler<GetTreeTotalsRequest>(std::bind_front(handle_get_tree_totals, std::ref(shard)));
 }
 
@@ -105,7 +99,7 @@ Task<Result<const TreeOperation*>> TreeStepRunner::prepare_step(const TreeStepSc
     path = path.subspan(part.size());
     if (!services_.ancestor_copies.is_path_loaded(part)) co_await services_.ancestor_copies.load_path(part);
   }
-  co_await wait_for_job_turn(services_.shard, turns_);
+  co_await services_.shard.wait_for_scan_turn();
   co_return operation;
 }
 

@@ -8,14 +8,10 @@
 
 namespace ridge {
 
-// `turns` has a capacity of 1, and is shared by the shards of a thread. So a request waits for at most one
-// short transaction of all jobs in each iteration of the event loop.
-Task<> wait_for_job_turn(Shard& shard, Semaphore& turns);
-
 // Runs the steps of tree jobs on one shard. It stores nothing: a new leader joins each job again.
 class TreeStepRunner {
  public:
-  TreeStepRunner(Namespace& services, Semaphore& turns) : services_(services), turns_(turns) {}
+  explicit TreeStepRunner(Namespace& services) : services_(services) {}
 
   void add_handlers(RpcService& service);
 
@@ -34,7 +30,6 @@ class TreeStepRunner {
   Task<Result<EmptyReply>> end_job(const Identity& identity, EndTreeJobRequest request);
 
   Namespace& services_;
-  Semaphore& turns_;
   // By job id. The flag is set once the coordinator has registered this shard.
   absl::flat_hash_map<uint64_t, std::shared_ptr<bool>> memberships_;
 };

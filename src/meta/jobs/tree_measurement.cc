@@ -50,14 +50,14 @@ Task<Status> measure_tree_files(TreeStep& step, std::span<const NamedEntry> file
   co_return {};
 }
 
-Task<Result<TreePageResult>> handle_measure_files(Shard& shard, Semaphore& turns, const Identity& identity,
+Task<Result<TreePageResult>> handle_measure_files(Shard& shard, const Identity& identity,
                                                   MeasureFilesRequest request) {
   TreePageResult sum;
   std::deque<ReplyBarrier> barriers;
   for (std::span<const InodeId> inode_ids = request.inode_ids; !inode_ids.empty();) {
     const auto turn_ids = inode_ids.first(std::min(inode_ids.size(), kTreeTurnEntryCount));
     inode_ids = inode_ids.subspan(turn_ids.size());
-    co_await wait_for_job_turn(shard, turns);
+    co_await shard.wait_for_scan_turn();
     const auto measure = [&](RequestContext& context) {
       return measure_inodes(shard, context.transaction, turn_ids);
     };

@@ -8,8 +8,7 @@ namespace ridge {
 
 Task<Status> measure_tree_files(TreeStep& step, std::span<const NamedEntry> files, TreePageResult& result);
 
-// `turns` is that of wait_for_job_turn().
-Task<Result<TreePageResult>> handle_measure_files(Shard& shard, Semaphore& turns, const Identity& identity,
+Task<Result<TreePageResult>> handle_measure_files(Shard& shard, const Identity& identity,
                                                   MeasureFilesRequest request);
 Task<Result<GetTreeTotalsRequest::Reply>> handle_get_tree_totals(Shard& shard, const Identity& identity,
                                                                  GetTreeTotalsRequest request);

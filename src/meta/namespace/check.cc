@@ -13,7 +13,7 @@
 namespace ridge {
 namespace {
 
-constexpr size_t kPageSize = 2048;
+constexpr size_t kPageSize = 256;
 // The entries of a larger partition are not counted, because one transaction would have to visit them all.
 constexpr uint64_t kMaxCountedEntryCount = 65536;
 constexpr int kConfirmationCount = 3;
@@ -278,6 +278,7 @@ class PageChecker {
 
 Task<Result<CheckNamespaceReply>> handle_check_namespace(Namespace& services, const Identity& identity,
                                                          CheckNamespaceRequest request) {
+  co_await services.shard.wait_for_scan_turn();
   PageChecker checker(services);
   co_return co_await checker.check_page(identity, request.cursor);
 }

@@ -6,7 +6,7 @@
 namespace ridge {
 namespace {
 
-constexpr size_t kPageSize = RIDGE_STEP_SIZE(512);
+constexpr size_t kPageSize = RIDGE_STEP_SIZE(128);
 constexpr Duration kReplyInterval = 5s;
 
 }  // namespace
@@ -51,7 +51,7 @@ Task<Result<CheckUsageRequest::Reply>> UsageChecker::find_violations() {
 Task<bool> UsageChecker::are_counters_right() {
   UsageLedger& ledger = shard_.get_inodes().get_ledger();
   UsageLedger::Audit& audit = ledger.get_audit().emplace(UsageLedger::Audit());
-  for (; audit.end_inode_id != kEndInodeId; co_await yield_now()) {
+  for (; audit.end_inode_id != kEndInodeId; co_await shard_.wait_for_scan_turn()) {
     const BackgroundTransaction transaction(shard_.get_leadership());
     const InodeTable::Page page =
         shard_.get_inodes().scan(*transaction, audit.end_inode_id, kEndInodeId, kPageSize);
@@ -60,7 +60,8 @@ Task<bool> UsageChecker::are_counters_right() {
   }
   for (const CounterKind kind : {CounterKind::kDirectory, CounterKind::kNeedsOperator, CounterKind::kGroup,
                                  CounterKind::kOwner, CounterKind::kTree}) {
-    for (audit.end_key = {kind, 0}; audit.end_key.second != UINT64_MAX; co_await yield_now()) {
+    for (audit.end_key = {kind, 0}; audit.end_key.second != UINT64_MAX;
+         co_await shard_.wait_for_scan_turn()) {
       const auto counters =
           ledger.scan_counters(*BackgroundTransaction(shard_.get_leadership()), audit.end_key, kPageSize);
       for (const auto& [id, counter] : counters) audit.add_counter({kind, id}, counter);

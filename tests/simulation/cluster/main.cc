@@ -15,6 +15,7 @@
 #include "simulation/cluster/backup_check.h"
 #include "simulation/cluster/damaged_save_check.h"
 #include "simulation/cluster/earlier_contents_check.h"
+#include "simulation/cluster/fairness_check.h"
 #include "simulation/cluster/final_checks.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/lost_grant_check.h"
@@ -142,6 +143,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   uint64_t seed_count = 1;
   uint32_t shard_count = 0;
   std::string required_fault_name;
+  bool should_check_fairness = false;
   bool should_check_maintenance = false;
   bool is_page_cache_only = false;
   bool should_check_override = false;
@@ -155,6 +157,8 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   parser.add_option("--bug", ridge::get_hooks().planted_bug_name, "Plants this bug");
   parser.add_option("--fault", required_fault_name, "Makes about half of the faults this kind");
   parser.add_option("--shard-count", shard_count, "Replaces the scenario's shard count");
+  parser.add_flag("--fairness", should_check_fairness,
+                  "Runs only that check, or with --mounts caps their users");
   parser.add_flag("--maintenance", should_check_maintenance, "Runs only the check of a rack's maintenance");
   parser.add_flag("--page-cache-only", is_page_cache_only, "Runs only that workload, with 1 s leases");
   parser.add_flag("--override", should_check_override, "Runs only the check of overridden shards");
@@ -174,7 +178,9 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
     const uint64_t trace_hash = ridge::run_simulation(
         [&](ridge::Simulator& simulator) {
           if (should_check_maintenance) return ridge::check_maintenance(simulator);
-          if (should_run_mounts) return ridge::run_mount_scenario(simulator, required_fault_name);
+          if (should_run_mounts)
+            return ridge::run_mount_scenario(simulator, required_fault_name, should_check_fairness);
+          if (should_check_fairness) return ridge::check_fairness(simulator);
           if (should_check_override) return ridge::check_override(simulator);
           if (should_check_placement) return ridge::check_pools_and_groups(simulator);
           if (should_check_power_cut) return ridge::check_power_cut(simulator);

@@ -1,5 +1,7 @@
 #include <spdlog/spdlog.h>
 
+#include "cluster/operator_command.h"
+#include "protocol/limit_messages.h"
 #include "simulation/cluster/faults.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/mount_workload.h"
@@ -122,6 +124,55 @@ Task<> stop_mounts_after(std::deque<Mount>& mounts, Duration duration) {
   for (Mount& mount : mounts) mount.state.is_stopping = true;
 }
 
+// Its threads map a file, which a client of the library overwrites.
+class MappingWorkload final : public MountWorkload {
+ public:
+  Task<Status> create_files(Client& client) override {
+    RIDGE_CO_TRY(co_await client.put_file({}, Link{kRootInode, kName},
+                                          ByteChain(Bytes::copy_from(std::string(kSize, 'x')))));
+    co_return {};
+  }
+
+  Task<> run_operation(Client& client) override { EXPECT_OK(co_await create_files(client)); }
+
+  Task<> run_calls(kernel::Thread& thread, const MountState& mount) override {
+    CO_ASSERT_ASSIGN(kernel::File file, co_await thread.open(kName, O_RDONLY));
+    for (uint64_t offset = 0; !mount.is_stopping; offset += kSize / 4) {
+      EXPECT_OK(co_await thread.load_mapped_byte(file, offset % kSize));
+      co_await sleep_for(100ms);
+    }
+    EXPECT_OK(co_await thread.close(std::move(file)));
+  }
+
+ private:
+  static constexpr char kName[] = "mapped";
+  static constexpr uint64_t kSize = 64 * kKiB;
+};
+
+// A page fault that waits for a cap holds the lock of a page that the recall must drop.
+Task<> check_recall_from_capped_mount(Simulator& simulator) {
+  SimulatedCluster cluster(simulator, {.meta_count = 1, .storage_count = 2, .shard_count = 1});
+  CO_ASSERT_OK(co_await cluster.start());
+  CO_ASSERT_ASSIGN(const auto writer,
+                   co_await Client::connect({.connection = cluster.get_connection_options()}));
+  MappingWorkload workload;
+  CO_ASSERT_OK(co_await workload.create_files(*writer));
+  CO_ASSERT_OK(co_await send_operator_command(cluster.get_connection(), SetRateLimitRequest{{}, 0, 1}));
+  Mount mount{{"capped"},
+              simulator.get_host(simulator.get_executing_host()->get_name()),
+              simulator.get_host("kernel-capped")};
+  const std::vector<MountWorkload*> workloads = {&workload};
+  TaskGroup tasks;
+  tasks.spawn(run_mount(cluster, mount, workloads));
+  co_await sleep_for(3s);
+  const TimePoint start_time = get_time();
+  co_await workload.run_operation(*writer);
+  EXPECT_LT(get_time() - start_time, 1s) << "capped reader stalls a writer";
+  EXPECT_OK(co_await send_operator_command(cluster.get_connection(), SetRateLimitRequest{{}, 0, 0}));
+  mount.state.is_stopping = true;
+  co_await tasks.join();
+}
+
 Scenario draw_mount_scenario() {
   Scenario scenario = draw_scenario();
   // The mount's timeouts are constants that suit the default leases.
@@ -147,7 +198,8 @@ bool is_outage(const Error& error) {
   return get_error_number(error.code) == EIO || error.code == ErrorCode::kNoSpace;
 }
 
-Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name) {
+Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name, bool is_rate_limited) {
+  if (is_rate_limited && draw_boolean(0.3)) co_return co_await check_recall_from_capped_mount(simulator);
   get_hooks().has_injected_fault = false;
   get_hooks().fastest_meta_clock = {};
   const Scenario scenario = draw_mount_scenario();
@@ -164,6 +216,10 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name)
   for (const size_t index : draw_element(index_sets)) {
     workloads.push_back(all_workloads.at(index).get());
     CO_ASSERT_OK(co_await workloads.back()->create_files(*client));
+  }
+  if (is_rate_limited) {
+    const SetRateLimitRequest limit{{}, draw_value<uint64_t>({20, 200}), draw_value({10 * kKiB, kMiB})};
+    CO_ASSERT_OK(co_await send_operator_command(cluster.get_connection(), limit));
   }
   simulator.get_network().set_latency(scenario.network_latency);
 

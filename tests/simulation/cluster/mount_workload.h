@@ -35,6 +35,6 @@ std::unique_ptr<MountWorkload> make_mount_contents_workload(const Scenario& scen
 bool is_outage(const Error& error);
 
 // Starts its own cluster, and runs those workloads under faults. The name is that of FaultInjector.
-Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name);
+Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name, bool is_rate_limited);
 
 }  // namespace ridge

@@ -131,11 +131,16 @@ SIMULATION_TEST_F(RestartScan, DoesNotDelayTheScanOfAFailure) {
   EXPECT_EQ(status.counts.degraded_file_count, files.size());
   EXPECT_EQ(outcome, std::nullopt);
 
-  co_await restart_leader();
+  // restart_leader() would wait for the paused server.
+  CO_ASSERT_ASSIGN(const std::string leader_name, co_await cluster->find_leader_name(ShardId{1}));
+  cluster->get_host(leader_name).crash();
+  cluster->start_node(leader_name);
   cluster->get_host(restarted_server).resume();
   co_await tasks.join();
   EXPECT_NE(outcome, WaitOutcome::kProtected);
-  while ((co_await get_counters()).unchecked_target_count > 0) co_await sleep_for(1s);
+  cluster->start_node("storage-3");
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
   co_await expect_clean_check();
 }
 

@@ -4,6 +4,7 @@
 #include "protocol/directory_time_messages.h"
 #include "protocol/failed_save_messages.h"
 #include "protocol/key_messages.h"
+#include "protocol/limit_messages.h"
 #include "protocol/maintenance_messages.h"
 #include "protocol/move_log_messages.h"
 #include "protocol/quota_messages.h"
@@ -322,6 +323,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                GetSpaceActivityRequest::kMethod,
                                                CommitRedundancyRequest::kMethod,
                                                ListMaintenanceRequest::kMethod,
+                                               TakeTokensRequest::kMethod,
                                                StartRebalancingRequest::kMethod};
   CO_ASSERT_OK(co_await start());
   const ClusterMap map = *admin->get_connection().get_map();

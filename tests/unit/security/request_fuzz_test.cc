@@ -11,6 +11,7 @@
 #include "protocol/directory_time_messages.h"
 #include "protocol/failed_save_messages.h"
 #include "protocol/file_messages.h"
+#include "protocol/limit_messages.h"
 #include "protocol/mirror_messages.h"
 #include "protocol/move_log_messages.h"
 #include "protocol/quota_messages.h"
@@ -113,6 +114,8 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_root<GetMapRequest>,
                                 &RequestFuzzer::send_to_root<GetLoadRequest>,
                                 &RequestFuzzer::send_to_root<ReportLoadRequest>,
+                                &RequestFuzzer::send_to_root<SetRateLimitRequest>,
+                                &RequestFuzzer::send_to_root<TakeTokensRequest>,
                                 &RequestFuzzer::send_to_root<ReportUnreachableRequest>,
                                 &RequestFuzzer::send_to_root<SetResyncPausedRequest>,
                                 &RequestFuzzer::send_to_target<CheckBlobsRequest>,

@@ -43,6 +43,28 @@ SIMULATION_TEST_F(Scheduling, SharesBytesByWeightWhateverTheRequestCountAndSize)
   EXPECT_LE(max_active_bytes, DiskScheduler::kMaxActiveCost);
 }
 
+Task<> issue_flow_writes(Scheduling& disk, FlowId flow_id, uint64_t size, double& completed_bytes) {
+  while (true) {
+    const DiskScheduler::Permit permit =
+        co_await disk.scheduler.acquire_write(DiskClass::kClientWrite, size, flow_id);
+    const Semaphore::Permit turn = co_await disk.device.acquire();
+    co_await sleep_for(Duration(size));
+    completed_bytes += static_cast<double>(size);
+  }
+}
+
+SIMULATION_TEST_F(Scheduling, SharesBytesBetweenUsersAndThenTheirClients) {
+  for (int index = 0; index < 40; ++index) {
+    tasks.spawn(issue_flow_writes(*this, {1, 1}, kMiB, completed_bytes[0]));
+    tasks.spawn(issue_flow_writes(*this, {2, 2}, 4 * kMiB, completed_bytes[1]));
+    for (int count = 0; count < 20; ++count)
+      tasks.spawn(issue_flow_writes(*this, {2, 3}, 256 * kKiB, completed_bytes[2]));
+  }
+  co_await sleep_for(5s);
+  EXPECT_NEAR(completed_bytes[1] / completed_bytes[0], 0.5, 0.03);
+  EXPECT_NEAR(completed_bytes[2] / completed_bytes[0], 0.5, 0.03);
+}
+
 SIMULATION_TEST_F(Scheduling, IdleClassEarnsNoCredit) {
   start_writers(DiskClass::kClientWrite, 100, 1 * kMiB);
   co_await sleep_for(5s);

@@ -32,7 +32,7 @@ Task<> ColocationScanner::run_scans() {
     while (!std::exchange(is_scan_due_, false)) co_await scan_requested_.wait();
     std::string cursor;
     do {
-      co_await state_.leadership.yield_to_requests();
+      co_await state_.shard.wait_for_scan_turn();
       co_await state_.leadership.wait_for_capacity();
       if (recheck_indexed_chunks(state_, FileKey::kColocatedChunk, cursor))
         RIDGE_RECORD_BRANCH("separation queued for a new domain");

@@ -7,7 +7,7 @@ namespace ridge {
 namespace {
 
 constexpr Duration kFailedPassDelay = 500ms;
-// A request can wait for one step of each shard on its thread, so routine steps are short.
+// A request can wait for one step, so routine steps are short.
 constexpr uint64_t kRoutineStepBytes = 32 * kKiB;
 
 using PassKind = MapTracker::PassKind;
@@ -74,7 +74,8 @@ Task<bool> HealthScanner::run_pass(PassKind kind, MapTracker::Pass pass) {
   std::string cursor = BackgroundTransaction(state_.leadership)->get(make_cursor_key(kind)).value_or("");
   bool is_complete = true;
   do {
-    co_await state_.leadership.yield_to_requests();
+    co_await (kind == PassKind::kRoutine ? state_.shard.wait_for_scan_turn()
+                                         : state_.leadership.yield_to_requests());
     const std::vector<FileChunks> files =
         state_.scan_target_chunks(*BackgroundTransaction(state_.leadership), pass.target_ids, cursor,
                                   kind == PassKind::kRoutine ? kRoutineStepBytes : UINT64_MAX);

@@ -11,9 +11,10 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxReportedViolationCount = 1000;
-constexpr size_t kStepInodeCount = 4 * ChunkGroup::kInodeCount;
+// A step continues to the end of its last group.
+constexpr size_t kStepInodeCount = ChunkGroup::kInodeCount / 2;
 constexpr size_t kStepChunkCount = RIDGE_STEP_SIZE(1024);
-constexpr size_t kStepKeyCount = 512;
+constexpr size_t kStepKeyCount = 128;
 constexpr Duration kRequestTime = 1s;
 constexpr Duration kOwnerTimeout = 10s;
 
@@ -310,7 +311,7 @@ Task<> ShardChecker::check_stored_blobs(const Step& step, bool should_read_blobs
 Task<> ShardChecker::check_index_keys(FileKey prefix) {
   std::string cursor;
   do {
-    co_await state_.leadership.yield_to_requests();
+    co_await state_.shard.wait_for_scan_turn();
     const BackgroundTransaction transaction(state_.leadership);
     std::vector<std::pair<std::string, InodeId>> entries;
     scan_key_suffixes(*transaction, make_key(prefix), std::exchange(cursor, {}),
@@ -339,7 +340,7 @@ Task<> ShardChecker::check_index_keys(FileKey prefix) {
 Task<> ShardChecker::check_totals() {
   state_.grants.get_recount() = GrantTable::Recount();
   while (!state_.grants.continue_recount(*BackgroundTransaction(state_.leadership)))
-    co_await state_.leadership.yield_to_requests();
+    co_await state_.shard.wait_for_scan_turn();
 
   const BackgroundTransaction transaction(state_.leadership);
   DeletionQueue& deletions = state_.deletions;
@@ -367,13 +368,13 @@ Task<> ShardChecker::check_totals() {
 Task<> ShardChecker::run_check(bool should_read_blobs) {
   state_.totals.get_recount() = FileTotals::Recount();
   for (InodeId next_inode_id{}; next_inode_id != kEndInodeId;) {
-    co_await state_.leadership.yield_to_requests();
+    co_await state_.shard.wait_for_scan_turn();
     const Step step = check_inode_range(next_inode_id);
     next_inode_id = step.end_inode_id;
     co_await check_stored_blobs(step, should_read_blobs);
     const auto& next_chunk_indexes = state_.totals.get_recount()->next_chunk_indexes;
     for (LayoutRecount layout_recount; !next_chunk_indexes.empty();) {
-      co_await state_.leadership.yield_to_requests();
+      co_await state_.shard.wait_for_scan_turn();
       const Step chunk_step = check_next_chunks(next_chunk_indexes.begin()->first, layout_recount);
       co_await check_stored_blobs(chunk_step, should_read_blobs);
     }

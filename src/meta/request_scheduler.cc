@@ -1,0 +1,188 @@
+#include "meta/request_scheduler.h"
+
+#include <algorithm>
+
+#include "base/simulation_hooks.h"
+#include "protocol/file_messages.h"
+#include "protocol/mirror_messages.h"
+#include "protocol/namespace_messages.h"
+#include "protocol/replacement_messages.h"
+#include "protocol/writer_resync_messages.h"
+
+namespace ridge {
+namespace {
+
+// Long slices give large batches. Short ones are used while several users or unequal clients are active.
+constexpr Duration kLongSliceTime = 2ms;
+constexpr Duration kShortSliceTime = 200us;
+constexpr size_t kMaxSliceRequestCount = RIDGE_STEP_SIZE(1024);
+// A measured time is clamped to these, because it may include a preemption.
+constexpr Duration kMinRequestTime = 2us;
+constexpr Duration kMaxRequestTime = 1ms;
+constexpr Duration kMinScanStepTime = 10us;
+constexpr Duration kMaxScanStepTime = 50ms;
+// While clients are active, scans get one part in this many of the thread's time.
+constexpr int kScanTimeDivisor = 3;
+constexpr Duration kActivityTimeout = 2s;
+constexpr Duration kCountingPeriod = 100ms;
+// Clients are unequal if one sends this many times the requests of another.
+constexpr uint64_t kUnequalRequestRatio = 16;
+
+// Reads only the user and the session of the RequestHeader. The handler reports a malformed request.
+FlowId peek_flow_id(std::string_view fields) {
+  constexpr auto kMessage = protozero::pbf_wire_type::length_delimited;
+  constexpr auto kVarint = protozero::pbf_wire_type::varint;
+  const auto is_at_field = [](const protozero::pbf_reader& reader, uint32_t tag, auto type) {
+    return reader.tag() == tag && reader.wire_type() == type;
+  };
+  try {
+    FlowId flow_id;
+    protozero::pbf_reader request(fields.data(), fields.size());
+    if (!request.next() || !is_at_field(request, 1, kMessage)) return flow_id;
+    protozero::pbf_reader header = request.get_message();
+    bool has_field = header.next();
+    if (has_field && is_at_field(header, 1, kMessage)) {
+      protozero::pbf_reader credentials = header.get_message();
+      if (credentials.next() && is_at_field(credentials, 1, kVarint))
+        flow_id.user_id = credentials.get_uint32();
+      has_field = header.next();
+    }
+    if (has_field && is_at_field(header, 2, kVarint)) flow_id.client_id = header.get_uint64();
+    return flow_id;
+  } catch (const protozero::exception&) {
+    return {};
+  }
+}
+
+class ScanAwaiter : public std::suspend_always {
+ public:
+  explicit ScanAwaiter(WaiterList& waiters) : waiters_(waiters) {}
+  void await_suspend(std::coroutine_handle<> handle) {
+    waiters_.push_back(waiter_);
+    waiter_.suspend(handle);
+  }
+
+ private:
+  WaiterList& waiters_;
+  Waiter waiter_;
+};
+
+}  // namespace
+
+struct RequestScheduler::Turn : FairQueue::Entry {
+  Condition started;
+};
+
+template <typename... Requests>
+void RequestScheduler::add_methods(bool is_save) {
+  static_assert((std::same_as<boost::pfr::tuple_element_t<0, Requests>, RequestHeader> && ...));
+  (method_costs_.emplace(Requests::kMethod, MethodCost{.is_save = is_save}), ...);
+}
+
+RequestScheduler::RequestScheduler() {
+  add_methods<LookupRequest, GetInodeRequest, GetLayoutRequest, GetLinksRequest, ReadDirectoryRequest,
+              GetXattrRequest, ListXattrsRequest, SetXattrRequest, SetAttributesRequest, CreateRequest,
+              LinkRequest, RemoveRequest, RenameRequest, PunchHoleRequest, ChangeMirrorsRequest,
+              CreateStagingFileRequest, ReplaceContentsRequest>(/*is_save=*/false);
+  add_methods<CommitWriteRequest, CommitRedundancyRequest>(/*is_save=*/true);
+  tasks_.spawn(run_turns());
+}
+
+std::optional<Task<>> RequestScheduler::admit_request(const Identity& caller, MethodId method,
+                                                      const ReceivedMessage& message) {
+  const auto cost = method_costs_.find(method);
+  if (caller.role == Role::kServer || cost == method_costs_.end()) return std::nullopt;
+  FlowId flow_id = peek_flow_id(message.fields.view());
+  if (caller.role == Role::kUser) flow_id.user_id = caller.user_id;
+  count_request(flow_id);
+  // A recall may wait for a save, which therefore is not queued behind its client's other requests.
+  if (cost->second.is_save) flow_id.client_id = ~flow_id.client_id;
+  return wait_for_request_turn(flow_id, cost->second);
+}
+
+void RequestScheduler::count_request(FlowId flow_id) {
+  last_request_time_ = get_time();
+  bool is_contended =
+      std::exchange(last_user_id_, flow_id.user_id).value_or(flow_id.user_id) != flow_id.user_id;
+  if (last_request_time_ >= period_end_time_) {
+    uint64_t min_count = UINT64_MAX;
+    uint64_t max_count = 0;
+    for (const auto& [client_id, count] : request_counts_) {
+      min_count = std::min(min_count, count);
+      max_count = std::max(max_count, count);
+    }
+    is_contended |= max_count / kUnequalRequestRatio >= min_count;
+    request_counts_.clear();
+    period_end_time_ = last_request_time_ + kCountingPeriod;
+  }
+  ++request_counts_[flow_id.client_id];
+  if (is_contended) contention_end_time_ = last_request_time_ + kActivityTimeout;
+}
+
+Task<> RequestScheduler::wait_for_request_turn(FlowId flow_id, MethodCost& cost) {
+  Turn turn;
+  turn.cost = cost.mean_time.count();
+  requests_.push_entry(flow_id, turn);
+  turn_requested_.notify_all();
+  co_await turn.started.wait();
+  switch_measurement(&cost);
+}
+
+Task<> RequestScheduler::wait_for_scan_turn() {
+  turn_requested_.notify_all();
+  co_await ScanAwaiter(scans_);
+  scan_step_start_time_ = get_time();
+}
+
+void RequestScheduler::switch_measurement(MethodCost* next_cost) {
+  const TimePoint now = get_time();
+  if (measured_cost_ != nullptr) {
+    const Duration time = std::clamp(now - measurement_start_time_, kMinRequestTime, kMaxRequestTime);
+    measured_cost_->mean_time += (time - measured_cost_->mean_time) / 32;
+    last_slice_time_ += time;
+  }
+  measured_cost_ = next_cost;
+  measurement_start_time_ = now;
+}
+
+Task<> RequestScheduler::run_turns() {
+  while (true) {
+    if (!scans_.empty() && get_time() >= scan_resume_time_)
+      co_await run_scan_step();
+    else if (requests_.find_front() != nullptr)
+      co_await run_request_slice();
+    else
+      co_await turn_requested_.wait_until(scans_.empty() ? TimePoint::max() : scan_resume_time_);
+  }
+}
+
+Task<> RequestScheduler::run_request_slice() {
+  Duration time_left = get_time() < contention_end_time_ ? kShortSliceTime : kLongSliceTime;
+  for (size_t count = 0; count < kMaxSliceRequestCount && time_left > 0s; ++count) {
+    auto* turn = static_cast<Turn*>(requests_.find_front());
+    if (turn == nullptr) break;
+    requests_.pop_front();
+    time_left -= Duration(turn->cost);
+    turn->started.notify_all();
+  }
+  // The requests of a blocked shard start later, outside a slice.
+  measured_cost_ = nullptr;
+  last_slice_time_ = {};
+  co_await yield_now();
+  switch_measurement(nullptr);
+}
+
+Task<> RequestScheduler::run_scan_step() {
+  scan_step_start_time_.reset();
+  scans_.front().wake();
+  co_await yield_now();
+  const TimePoint now = get_time();
+  if (now >= last_request_time_ + kActivityTimeout && requests_.find_front() == nullptr) co_return;
+  if (RIDGE_IS_BUG_PLANTED("scans-never-pause")) co_return;
+  const TimePoint start_time = scan_step_start_time_.value_or(now);
+  // Scans may make up for the last slice, or else one short step would alternate with one long slice.
+  scan_resume_time_ = std::max(scan_resume_time_, start_time - last_slice_time_) +
+                      kScanTimeDivisor * std::clamp(now - start_time, kMinScanStepTime, kMaxScanStepTime);
+}
+
+}  // namespace ridge
