@@ -21,3 +21,5 @@ The cost is one lookup for each file in a directory that existed before, and non
 
 - `du` read the stored counts before the recheck that follows `server fail`. It now waits for each shard, if the map has a failed target.
 - A split was charged its new file's stored bytes, also by the quotas that lose the mirror.
+- A `nosync` mirror was charged with its file's size, so a truncation hid its bytes from `--stored-bytes`. It now counts with the larger of the two sizes.
+  Doing so for every stale mirror would make a truncation free no quota until resync.

@@ -100,3 +100,19 @@ def test_split_needs_stored_bytes_only_in_another_tree(cluster):
     assert b"quota exceeded" in cluster.run(*split, "ridge:/other/copy", exit_code=3).stderr
     cluster.run(*split, "ridge:/tree/copy")
     assert cluster.run_json("quota", "get", "ridge:/tree")[0]["stored_bytes"] == 2000
+
+
+def test_nosync_mirror_counts_after_its_file_shrinks(cluster):
+    def get_stored_bytes():
+        return cluster.run_json("quota", "get", "--user", os.geteuid())[0]["stored_bytes"]
+
+    cluster.run("quota", "set", "--user", os.geteuid(), "--stored-bytes", 2500)
+    cluster.write_file("/file", b"x" * 1000)
+    cluster.wait_for_resync()
+    cluster.run("mirror", "set", "--mirror-id", 2, "--flags", "nosync", "ridge:/file")
+    cluster.write_file("/file", b"x")
+    assert get_stored_bytes() == 1001
+    assert b"quota exceeded" in cluster.run("cp", "-", "ridge:/second", stdin=b"x" * 1000, exit_code=3).stderr
+    cluster.run("fsck")
+    cluster.run("mirror", "set", "--mirror-id", 2, "--flags", "^nosync", "ridge:/file")
+    assert get_stored_bytes() == 2

@@ -139,11 +139,14 @@ Status QuotaEnforcer::check_size(Transaction& transaction, const Inode& inode, u
 }
 
 bool QuotaEnforcer::is_known_to_lack_room(Transaction& transaction, const Inode& inode, uint64_t byte_count) {
+  const FileLayout& layout = inode.contents.layout;
+  const Usage growth = get_content_usage(layout.mirrors, layout.size + byte_count) -
+                       get_content_usage(layout.mirrors, layout.size);
   const auto lacks_room = [&](QuotaKey key) {
     const Usage* limit = tracker_.find_limit(key);
     return limit != nullptr &&
-           !is_within_bound(*limit, get_own_usage(transaction, key) + reservations_[key].peer_usage,
-                            get_content_usage(inode.contents.layout.mirrors, byte_count), *limit);
+           !is_within_bound(*limit, get_own_usage(transaction, key) + reservations_[key].peer_usage, growth,
+                            *limit);
   };
   if (std::ranges::any_of(list_owner_keys(inode), lacks_room)) return true;
   if (tracker_.get_table().quotas.empty() || get_parent_id(inode) == InodeId{}) return false;

@@ -48,9 +48,12 @@ Usage get_content_usage(std::span<const Mirror> mirrors, uint64_t byte_count) {
   Usage usage{.byte_count = byte_count};
   for (const Mirror& mirror : mirrors) {
     const auto [data_unit_count, parity_unit_count] = mirror.geometry;
-    usage +=
-        {.stored_bytes = mirror.kind == MirrorKind::kData ? byte_count
-                                                          : byte_count * parity_unit_count / data_unit_count};
+    // Resync does not truncate a nosync mirror or its parity.
+    const auto source = std::ranges::find(mirrors, mirror.source_mirror_id, &Mirror::id);
+    const bool is_nosync = mirror.is_nosync || (source != mirrors.end() && source->is_nosync);
+    const uint64_t size = is_nosync ? std::max(byte_count, mirror.size) : byte_count;
+    usage += {.stored_bytes =
+                  mirror.kind == MirrorKind::kData ? size : size * parity_unit_count / data_unit_count};
   }
   return usage;
 }
@@ -69,6 +72,10 @@ Charge get_charge(const Inode& inode) {
                 .usage = get_content_usage(layout.mirrors, byte_count),
                 .group_id = inode.group_id};
   if (is_orphan) {
+    // Like its size at the unlink, the older bytes of its nosync mirrors do not count.
+    auto mirrors = layout.mirrors;
+    for (Mirror& mirror : mirrors) mirror.size = 0;
+    charge.usage = get_content_usage(mirrors, byte_count);
     charge.usage.orphan_count = 1;
     return charge;
   }
