@@ -1,6 +1,7 @@
 """`ridge cp` with hard links, symbolic links and permissions that differ between source and destination."""
 
 import os
+import signal
 import stat
 import subprocess
 
@@ -113,22 +114,28 @@ def test_hard_link_stays_in_a_renamed_destination(shared_cluster, shared_mounts,
     assert (root / "run1/b").samefile(root / "run1/a")
 
 
-def test_replaced_source_is_copied_with_its_own_mode_and_links(shared_cluster, trees):
-    (source, source_operand), (copy, copy_operand) = trees
-    file_count = 400
-    staging = source.with_name("staging")
-    staging.mkdir()
-    for index in range(file_count):
-        (source / f"stable-{index}").write_bytes(b"public")
-        os.link(source / f"stable-{index}", source / f"latest-{index}")
-        (staging / f"latest-{index}").write_bytes(b"secret")
-        (staging / f"latest-{index}").chmod(0o600)
-    process = shared_cluster.spawn("cp", "-a", "-T", source_operand, copy_operand)
-    for index in range(file_count):
-        (staging / f"latest-{index}").rename(source / f"latest-{index}")
-    assert process.wait(timeout=120) in (0, 3)
-    assert {path.read_bytes() for path in copy.glob("stable-*")} == {b"public"}
-    assert {path.read_bytes() for path in copy.iterdir() if path.stat().st_mode & 0o77} == {b"public"}
+def test_replaced_source_is_copied_with_its_own_mode_and_links(shared_cluster, store_directory, tmp_path):
+    source, staging, copy = (tmp_path / name for name in ("source", "staging", "copy"))
+    for directory in (source, staging, copy):
+        directory.mkdir()
+    names = [f"latest-{index}" for index in range(100)]
+    for name in names:
+        (source / f"stable-{name}").write_bytes(b"public")
+        os.link(source / f"stable-{name}", source / name)
+        os.truncate(source / name, CHUNK_SIZE)  # Most files then wait for the memory budget of `cp`.
+        (staging / name).write_bytes(b"secret")
+        (staging / name).chmod(0o600)
+    store = f"ridge:{store_directory}"
+    shared_cluster.run("cp", "-a", source, staging, store)
+    process = shared_cluster.spawn("cp", "-a", "-T", f"{store}/source", copy)
+    # The renames then fall between the listing and the read of some files.
+    wait_until(lambda: any(copy.iterdir()), "the copy has started", interval_s=0.001)
+    process.send_signal(signal.SIGSTOP)
+    shared_cluster.run("mv", *(f"{store}/staging/{name}" for name in names), f"{store}/source")
+    process.send_signal(signal.SIGCONT)
+    assert process.wait(timeout=120) == 0
+    assert {path.read_bytes()[:6] for path in copy.glob("stable-*")} == {b"public"}
+    assert {path.read_bytes()[:6] for path in copy.iterdir() if path.stat().st_mode & 0o77} == {b"public"}
 
 
 def test_private_contents_do_not_enter_a_public_file(shared_cluster, trees):
