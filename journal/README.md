@@ -171,6 +171,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [422](422-write-flags.md) Writes whose flags are unknown
 - [460](460-vfs-library.md) The mount's logic became a library
 - [471](471-path-walks-in-the-mount.md) The mount follows the kernel's path walk
+- [500](500-leases-in-the-kernel.md) Leases in the kernel
 - [490](490-displaced-permissions.md) The kernel gets new permissions before it checks them
 - [491](491-one-request-for-a-call.md) One request for a call
 

@@ -56,7 +56,7 @@ fuse_entry_param to_entry(const EntryReply& entry) {
           .generation = entry.generation,
           .attr = to_stat(entry.attributes),
           .attr_timeout = timeout_s,
-          .entry_timeout = timeout_s};
+          .entry_timeout = entry.is_name_leased ? to_seconds(kLeasedNameTimeout) : timeout_s};
 }
 
 FileInfo to_file_info(const fuse_file_info& file) { return {file.flags, file.fh, file.lock_owner}; }

@@ -31,8 +31,21 @@ bool FuseChannel::send_attributes(RequestHandle request, const Attributes& attri
   return fuse_reply_attr(to_request(request), &status, /*attr_timeout=*/0) == 0;
 }
 
+bool FuseChannel::send_leased_attributes(RequestHandle request, const Attributes& attributes,
+                                         TimePoint deadline) {
+  session_.lease_next_attributes(deadline);
+  return send_attributes(request, attributes);
+}
+
 bool FuseChannel::send_entry(RequestHandle request, const EntryReply& entry) {
   const fuse_entry_param parameters = to_entry(entry);
+  if (entry.is_name_leased) session_.write_next_reply_at_once();
+  return fuse_reply_entry(to_request(request), &parameters) == 0;
+}
+
+bool FuseChannel::send_leased_absence(RequestHandle request) {
+  const fuse_entry_param parameters{.entry_timeout = to_seconds(kLeasedNameTimeout)};
+  session_.write_next_reply_at_once();
   return fuse_reply_entry(to_request(request), &parameters) == 0;
 }
 

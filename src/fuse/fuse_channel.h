@@ -14,7 +14,10 @@ class FuseChannel final : public KernelChannel {
   void set_interrupt_handler(RequestHandle request, InterruptHandler* handler) override;
   bool send_status(RequestHandle request, int error_number) override;
   bool send_attributes(RequestHandle request, const Attributes& attributes) override;
+  bool send_leased_attributes(RequestHandle request, const Attributes& attributes,
+                              TimePoint deadline) override;
   bool send_entry(RequestHandle request, const EntryReply& entry) override;
+  bool send_leased_absence(RequestHandle request) override;
   bool send_opened_file(RequestHandle request, const FileInfo& info) override;
   bool send_created_file(RequestHandle request, const Attributes& attributes, const FileInfo& info) override;
   bool send_symlink_target(RequestHandle request, const std::string& target) override;

@@ -24,6 +24,9 @@ class FuseKernelCache final : public KernelCache {
   Task<Result<CachedAttributes>> access_path(HelperPool pool, const std::string& path, PathAccess access,
                                              SharedThreadId thread_id) override;
   bool invalidate_attributes(InodeId inode_id) override { return session_.invalidate_attributes(inode_id); }
+  void revoke_attributes(uint64_t node_id, TimePoint deadline) override {
+    session_.revoke_attributes(node_id, deadline);
+  }
   Task<> invalidate_pages(InodeId inode_id, ByteRange range) override {
     return notification_threads_.run(session_.prepare_page_invalidation(inode_id, range));
   }

@@ -25,12 +25,14 @@ class ProcInspector final : public CallerInspector {
   Task<bool> is_descriptor_stat(pid_t thread_id) override;
   Task<bool> may_return_times(pid_t thread_id) override;
   Task<bool> is_changing_directory(pid_t thread_id) override;
+  Task<bool> may_rename(pid_t thread_id) override;
   Task<bool> is_lookup_retried(pid_t thread_id) override;
   Task<std::optional<OpenCall>> inspect_open_call(pid_t thread_id) override;
   Task<uint64_t> read_register_hash(pid_t thread_id) override;
   Task<CreateCall> inspect_create_call(pid_t thread_id) override;
   Task<TruncationCall> inspect_truncation_call(pid_t thread_id) override;
   Task<std::optional<uint64_t>> find_spliced_file_size(pid_t thread_id) override;
+  bool can_observe_preemption(pid_t thread_id) override;
   Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids) override;
   Task<> wait_for_call_return(pid_t thread_id) override;
 

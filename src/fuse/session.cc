@@ -9,6 +9,7 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <bit>
 #include <cstring>
 
 #include "fuse/host_requirements.h"
@@ -16,6 +17,7 @@
 #include "fuse/operation_table.h"
 #include "fuse/system_call.h"
 #include "runtime/real/real_runtime.h"
+#include "vfs/kernel_channel.h"
 
 namespace ridge {
 namespace {
@@ -23,6 +25,21 @@ namespace {
 constexpr Duration kLoadSampleInterval = 20ms;
 constexpr unsigned kMaxBackgroundRequestCount = 1024;
 constexpr int kMaxRequestsPerIteration = 64;
+
+// The fields of the messages that must not arrive late. Zero is no timeout, and no valid notification.
+struct LeaseWords {
+  uint32_t attribute_timeout_ns = kLeasedAttributeTimeout / 1ns;
+  int32_t notification_code = FUSE_NOTIFY_INVAL_INODE;
+};
+static_assert(kLeasedAttributeTimeout < 1s);
+
+// Returns the vectors of `message`, whose 4 bytes at `offset` the kernel reads from `word` instead.
+std::array<iovec, 3> replace_word(iovec message, size_t offset, char* word) {
+  const size_t end_offset = offset + sizeof(uint32_t);
+  return {{{message.iov_base, offset},
+           {word, sizeof(uint32_t)},
+           {static_cast<char*>(message.iov_base) + end_offset, message.iov_len - end_offset}}};
+}
 
 void log_libfuse_message(fuse_log_level /*level*/, const char* format, va_list arguments) {
   std::array<char, 1024> text{};
@@ -77,8 +94,14 @@ struct FuseSession::Callbacks {
       spdlog::debug("FUSE_INIT: flags={:#x} flags2={:#x} max_write={:#x} max_pages={:#x}", reply.flags,
                     reply.flags2, reply.max_write, reply.max_pages);
     }
-    if (std::this_thread::get_id() == self.loop_thread_id_ && self.spinner_ &&
-        self.spinner_->offer_reply({vectors, vectors + count}))
+    if (std::this_thread::get_id() != self.loop_thread_id_) return ::writev(descriptor, vectors, count);
+    const bool may_be_delayed = !std::exchange(self.should_write_at_once_, false);
+    if (char* const timeout = std::exchange(self.attribute_timeout_, nullptr)) {
+      const auto body = replace_word(vectors[1], offsetof(fuse_attr_out, attr_valid_nsec), timeout);
+      const std::array reply = {vectors[0], body[0], body[1], body[2]};
+      return ::writev(descriptor, reply.data(), reply.size());
+    }
+    if (may_be_delayed && self.spinner_ && self.spinner_->offer_reply({vectors, vectors + count}))
       return static_cast<fuse_out_header*>(vectors[0].iov_base)->len;
     return ::writev(descriptor, vectors, count);
   }
@@ -101,6 +124,11 @@ FuseSession::~FuseSession() {
 
 Status FuseSession::mount(const MountOptions& options, Dispatcher& dispatcher, WatchdogProcess& watchdog) {
   dispatcher_ = &dispatcher;
+  if (options.client.uses_leases) {
+    auto words = ExpiringValue::create(std::bit_cast<uint64_t>(LeaseWords()));
+    if (!words) return add_context(words.error(), "a mount with leases needs Linux AIO");
+    lease_words_ = std::move(*words);
+  }
   // The kernel opens FIFOs and devices and adds inotify watches without a request, so only it can check
   // those. RenameRaceDetector needs the getattr requests of its checks.
   std::string option_list =
@@ -206,6 +234,22 @@ Buffer FuseSession::dispatch_request(const Buffer& buffer, size_t length) {
     report_ready_();
   }
   return std::exchange(request_buffer_, {});
+}
+
+void FuseSession::revoke_attributes(uint64_t node_id, TimePoint deadline) {
+  struct Notification {
+    fuse_out_header header;
+    fuse_notify_inval_inode_out arguments;
+  };
+  Notification notification{{.len = sizeof(Notification)}, {.ino = node_id, .off = -1}};
+  // Each attempt has the deadline of a reply, so that the timer seldom changes.
+  while (get_time() < deadline) {
+    char* const words = lease_words_->renew_value(std::min(deadline, get_time() + kLeasedReplyDelay));
+    if (words == nullptr) continue;
+    const auto vectors = replace_word({&notification, sizeof(notification)}, offsetof(fuse_out_header, error),
+                                      words + offsetof(LeaseWords, notification_code));
+    if (::writev(get_descriptor(), vectors.data(), vectors.size()) >= 0 || errno != EINVAL) return;
+  }
 }
 
 void send_page_invalidation(int descriptor, InodeId inode_id, ByteRange range) {

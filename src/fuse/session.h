@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "fuse/expiring_value.h"
 #include "fuse/mount.h"
 #include "fuse/request_batcher.h"
 #include "fuse/request_spinner.h"
@@ -44,6 +45,17 @@ class FuseSession {
   bool invalidate_attributes(InodeId inode_id) {
     return fuse_lowlevel_notify_inval_inode(session_, to_integer(inode_id), -1, 0) == 0;
   }
+  // The next three are for the event loop of a mount with leases.
+  // KernelCache::revoke_attributes().
+  void revoke_attributes(uint64_t node_id, TimePoint deadline);
+  // The kernel has the next reply when its send function returns.
+  void write_next_reply_at_once() { should_write_at_once_ = true; }
+  // The same for the reply to a getattr, which gets kLeasedAttributeTimeout unless it arrives after
+  // `deadline`.
+  void lease_next_attributes(TimePoint deadline) {
+    write_next_reply_at_once();
+    attribute_timeout_ = lease_words_->renew_value(deadline);
+  }
   // Returns a function, for any thread, that drops the cached pages of `range`. It waits for locked pages.
   std::function<void()> prepare_page_invalidation(InodeId inode_id, ByteRange range) const;
   // The same for a function that raises the kernel's size to `size`, which must not be zero.
@@ -76,6 +88,9 @@ class FuseSession {
   const std::thread::id loop_thread_id_ = std::this_thread::get_id();
   std::optional<RequestBatcher> batcher_;
   std::optional<RequestSpinner> spinner_;
+  std::unique_ptr<ExpiringValue> lease_words_;  // Only with leases.
+  char* attribute_timeout_ = nullptr;           // Of the next reply, in `lease_words_`.
+  bool should_write_at_once_ = false;
   bool is_initializing_ = true;
   uint64_t init_flags_ = 0;
 };

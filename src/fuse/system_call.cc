@@ -174,6 +174,9 @@ Task<std::optional<uint64_t>> ProcInspector::find_spliced_file_size(pid_t thread
   co_return status.stx_size;
 }
 
+// Without scheduler statistics, the CPU time of each thread is zero.
+bool ProcInspector::can_observe_preemption(pid_t thread_id) { return find_cpu_time(thread_id) > 0; }
+
 Task<> ProcInspector::wait_for_preempted_threads(std::vector<pid_t> thread_ids) {
   const TimePoint deadline = get_time() + kMaxPreemptionTime;
   std::vector<std::optional<uint64_t>> cpu_times(thread_ids.size());
@@ -208,6 +211,17 @@ Task<bool> ProcInspector::is_descriptor_stat(pid_t thread_id) {
 
 Task<bool> ProcInspector::may_return_times(pid_t thread_id) {
   co_return std::ranges::count(kCallsWithoutTimes, (co_await read_system_call(thread_id)).number) == 0;
+}
+
+Task<bool> ProcInspector::may_rename(pid_t thread_id) {
+  const int64_t number = (co_await read_system_call(thread_id)).number;
+#ifdef SYS_open
+  if (number == SYS_rename) co_return true;
+  if (number == SYS_stat || number == SYS_lstat) co_return false;
+#endif
+  if (number == SYS_renameat || number == SYS_renameat2) co_return true;
+  co_return number != SYS_statx&& number != SYS_newfstatat&& std::ranges::count(kCallsWithoutTimes, number) ==
+      0;
 }
 
 Task<bool> ProcInspector::is_changing_directory(pid_t thread_id) {

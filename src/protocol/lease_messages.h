@@ -32,6 +32,8 @@ namespace ridge {
 
 // A lease ends this many validity periods after it was granted, even without a recall.
 inline constexpr int kLeaseLifetimePeriodCount = 25;
+// The shard waits this many more periods for a holder whose kernel caches under its leases.
+inline constexpr int kLeaseGracePeriodCount = 2;
 // Content leases are valid for this many validity periods after a renewal. The shard waits for one more, in
 // which a client that is cut off drops its pages.
 inline constexpr int kContentValidityPeriodCount = 5;
@@ -50,6 +52,7 @@ enum class LeaseKind : uint8_t {
   kContents,      // No other session changes the contents of a file that the session has open.
   kExclusive,     // No other session reads or changes the directory's names, and nobody lists, changes or
                   // removes it.
+  kPermissions,  // The directory keeps its permissions and its own name. Its entries may change.
   kRanges,      // Only in a recall: the session commits the file's leased writes, and loses its range leases.
   kDelegation,  // Only in a recall: the shard of `inode_id` has ended its delegation to the recalling shard.
 };
@@ -71,6 +74,7 @@ struct LeaseGrant {
   uint64_t recall_sequence = 0;  // The number of recalls that the holder had been sent before this grant.
   // Counts from when the request was sent. It applies only once the client has processed those recalls.
   Duration validity_period{};
+  bool covers_permissions = false;  // LeaseKind::kPermissions, for the inode of the reply.
   bool covers_inode = false;  // LeaseKind::kInode, for the inode of the reply.
   bool covers_name = false;   // LeaseKind::kPresentNames, for the directory of the request.
   bool is_delegated = false;  // To RenewLeasesRequest::renewal_shard_id.
@@ -204,6 +208,7 @@ struct LeaseNameSetRequest {
   InodeId directory_id{};
   bool is_extension = false;  // The client has the hashes of an earlier reply for this name set.
   bool should_be_exclusive = false;
+  bool has_kernel_cache = false;  // See OpenOptions.
 };
 
 }  // namespace ridge

@@ -43,6 +43,9 @@ struct OpenOptions {
   // In a read, ignores the other options unless the inode is a regular file that permits `access`. The reply
   // then has no layout.
   bool is_optional = false;
+  // With `should_lease`: the client's kernel uses the leases for up to kLeaseGracePeriodCount periods beyond
+  // their validity. A directory gets LeaseKind::kPermissions, and kInode unless it has just changed.
+  bool has_kernel_cache = false;
 };
 
 // A tree with less room than this counts as being at its quota.

@@ -36,6 +36,8 @@ enum class FileType : uint8_t {
 };
 
 struct Attributes {
+  bool operator==(const Attributes&) const = default;
+
   InodeId inode_id{};
   FileType type = FileType::kRegular;
   uint32_t mode = 0;  // The low 12 bits of st_mode.

@@ -10,9 +10,13 @@
 namespace ridge {
 namespace {
 
-bool reply_with_attributes(Request& request, const Attributes& attributes) {
+bool reply_with_attributes(Request& request, const Attributes& attributes, bool may_lease = false) {
   request.get_context().refresher.record_reported_size(attributes);
   request.get_context().special_inodes.update_attributes(attributes);
+  if (const std::optional<TimePoint> deadline =
+          may_lease ? request.get_context().kernel_leases.lease_attributes(request.get_node_id(), attributes)
+                    : std::nullopt)
+    return request.reply(&KernelChannel::send_leased_attributes, attributes, *deadline);
   return request.reply(&KernelChannel::send_attributes, attributes);
 }
 
@@ -37,9 +41,30 @@ Task<std::optional<Attributes>> find_removed_directory(Request& request, bool is
   co_return attributes;
 }
 
+// Unlike NamespaceClient::get_inode(), it uses the leases of all users.
+Task<std::optional<Attributes>> find_leased_attributes(Request& request, InodeId inode_id) {
+  MountContext& context = request.get_context();
+  LeaseCache& leases = request.get_namespace().get_leases();
+  if (!leases.is_enabled()) co_return std::nullopt;
+  // It also renews the directory's leases.
+  const bool has_permissions = leases.find_permissions(inode_id) != nullptr;
+  const Attributes* attributes = leases.find_attributes(inode_id);
+  if (attributes == nullptr && has_permissions && !request.has_replied() &&
+      co_await context.permission_checks.is_permission_check(
+          request.get_thread_id(), context.directory_nodes.get_name(request.get_node_id()))) {
+    RIDGE_RECORD_BRANCH("getattr answered from leased permissions");
+    attributes = leases.find_permissions(inode_id);
+  }
+  co_return attributes == nullptr ? std::nullopt : std::optional(*attributes);
+}
+
 Task<Result<Attributes>> fetch_saved_attributes(Request& request, InodeId inode_id) {
   const SpecialInodeTable& special_inodes = request.get_context().special_inodes;
   const bool is_getattr_of_retry = take_getattr_of_retry(request);
+  if (const std::optional<Attributes> attributes = co_await find_leased_attributes(request, inode_id)) {
+    co_await request.get_client().wait_for_concurrent_commit(*attributes);
+    co_return *attributes;
+  }
   const bool follows_lookup = special_inodes.has_recent_lookup(inode_id);
   Result<InodeReply> result = co_await request.get_namespace().get_inode(request.get_credentials(), inode_id);
   if (result && result->attributes.partition_count > 0 &&
@@ -145,6 +170,9 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
     request.reply(&KernelChannel::send_attributes, *walked);
     co_return {};
   }
+  co_await context.kernel_leases.get_names().wait_for_outdated_names(inode_id);
+  if (context.directory_nodes.find_attributes(request.get_node_id()) != nullptr)
+    co_await context.rename_races.prepare_permission_check(thread_id);
   context.page_cache.get_forced_sizes().record_thread_request(inode_id, thread_id);
   // The getattr of an open file also has to update the kernel's size.
   if (walked && !context.page_cache.is_open(inode_id) && try_repeat_attributes(context, *walked)) {
@@ -181,7 +209,10 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   if (!is_inode_locked && !is_refresh && context.page_cache.is_open(inode_id))
     co_await context.refresher.ensure_kernel_size(inode_id, attributes.size, thread_id);
   co_await context.page_cache.prepare_attribute_reply(attributes);
-  reply_with_attributes(request, attributes);
+  // A writer's size needs the locked getattr of each refresh.
+  reply_with_attributes(request, attributes,
+                        /*may_lease=*/!is_refresh && !context.page_cache.has_writer(inode_id) &&
+                            !context.refresher.has_reported_other_permissions(attributes));
   co_return {};
 }
 

@@ -115,6 +115,8 @@ class CallerInspector {
   virtual Task<bool> may_return_times(pid_t thread_id) = 0;
   // True for chdir(2) and fchdir(2).
   virtual Task<bool> is_changing_directory(pid_t thread_id) = 0;
+  // False if the call is known to be no rename.
+  virtual Task<bool> may_rename(pid_t thread_id) = 0;
   // True if the call repeats its path lookup once after ESTALE.
   virtual Task<bool> is_lookup_retried(pid_t thread_id) = 0;
   virtual Task<std::optional<OpenCall>> inspect_open_call(pid_t thread_id) = 0;
@@ -149,6 +151,8 @@ class CallerInspector {
   virtual Task<std::string> read_job_id(pid_t thread_id) = 0;
 
   virtual bool has_thread_ended(pid_t thread_id) = 0;
+  // False if wait_for_preempted_threads() would ignore the thread.
+  virtual bool can_observe_preemption(pid_t thread_id) = 0;
   // Waits, for at most a second, until each thread sleeps or has had CPU time.
   virtual Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids) = 0;
   // For a call that has at most a request left that the mount answers at once. Waits, for at most 10 s, until

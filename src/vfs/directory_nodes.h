@@ -48,6 +48,7 @@ class DirectoryNodes {
 
   // The kernel must have a reference to `node_id`.
   InodeId get_inode_id(NodeId node_id) const;
+  const std::string& get_name(NodeId node_id) const { return nodes_.at(node_id).link.name; }
   size_t get_node_count() const { return nodes_.size(); }
 
   // Returns nullopt unless exactly one node has `link`, so that a reply with it moves and replaces no entry.

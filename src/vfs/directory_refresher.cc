@@ -27,7 +27,7 @@ Task<> DirectoryRefresher::refresh_node(NodeId node_id, pid_t thread_id) {
     RIDGE_RECORD_BRANCH("directory permissions refreshed");
     Event finished;
     TaskGroup walk;
-    walk.spawn(walk_path(*path + "/.", finished));
+    walk.spawn(walk_path(*path + "/./.", finished));
     for (int count = 0; count < kMaxWaitCount; ++count) {
       if (co_await finished.wait_until(get_time() + kWaitInterval)) break;
     }

@@ -11,8 +11,8 @@ namespace ridge {
 //
 // The kernel discards the reply to a getattr if it has applied another reply since that request began, and
 // then checks the permissions of the other. So before a getattr returns new permissions, a helper thread
-// walks to the directory and searches it. An older reply can displace the first of these two requests, but
-// that displaces all other older ones.
+// walks to the directory and searches it twice. An older reply can displace the first of these two requests,
+// but that displaces all other older ones.
 class DirectoryRefresher {
  public:
   DirectoryRefresher(DirectoryNodes& nodes, KernelCache& kernel_cache, CallerInspector& inspector)

@@ -154,7 +154,7 @@ Task<Status> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_
                            kernel_cache_.get_mount_point());
     RIDGE_CO_TRY(*attempt->reply);
     if (!cached) break;
-    if (cached->modification_time == (*attempt->reply)->modification_time) {
+    if (cached->access_time == (*attempt->reply)->access_time) {
       if (!attempt->has_other_size) reported_sizes_.insert(inode_id, (*attempt->reply)->size);
       break;
     }
@@ -305,7 +305,9 @@ Task<Result<Attributes>> InodeRefresher::handle_refresh_lookup(std::string name,
   if (!reply) co_return attempt->reply.emplace(reply.error());
   co_await client_.wait_for_concurrent_commit(reply->attributes);
   client_.apply_buffered_writes(reply->attributes);
-  reply->attributes.modification_time += Duration(1 + reply_count_++ % kMaxTimeOffsetNs);
+  // The offset differs from each of ForcedSizeTracker::add_marker().
+  reply->attributes.access_time +=
+      Duration(1 + reply_count_++ % kMaxTimeOffsetNs) * (reply->attributes.access_time > WallTime() ? 1 : -1);
   co_return attempt->reply.emplace(reply->attributes);
 }
 

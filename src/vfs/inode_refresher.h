@@ -12,7 +12,7 @@ namespace ridge {
 //
 // No FUSE notification can set the size; only the reply to a request can. So a helper thread calls statx(2)
 // on a secret name in a hidden directory, and the mount answers that thread's lookup with the file's
-// attributes. Their modification time is changed by less than a millisecond, which shows whether the kernel
+// attributes. Their access time is changed by less than a millisecond, which shows whether the kernel
 // applied the reply. They expire at once, so stat(2) never returns them.
 //
 // The hidden directory exists only in the kernel's cache. No program can lock or watch it, as it can the

@@ -52,7 +52,10 @@ class KernelCache {
   // The kernel discards the attributes in the replies to earlier requests. Returns false if it does not have
   // the inode.
   virtual bool invalidate_attributes(InodeId inode_id) = 0;
-  // The same, and drops the pages of `range`. It waits for locked pages, and writes dirty ones back.
+  // The same for the timeout of a node's attributes. The kernel does not receive it after `deadline`.
+  virtual void revoke_attributes(uint64_t node_id, TimePoint deadline) = 0;
+  // invalidate_attributes(), which also drops the pages of `range`. It waits for locked pages, and writes
+  // dirty ones back.
   virtual Task<> invalidate_pages(InodeId inode_id, ByteRange range) = 0;
   // Raises the kernel's size to `size`, which must not be zero, and then waits for the last page's lock.
   virtual Task<> raise_size(InodeId inode_id, uint64_t size) = 0;

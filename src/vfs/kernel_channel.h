@@ -11,6 +11,14 @@
 
 namespace ridge {
 
+// How long the kernel uses a reply that a lease covers.
+inline constexpr Duration kLeasedNameTimeout = 100ms;
+inline constexpr Duration kLeasedAttributeTimeout = 300ms;
+// From the check of a lease to the last moment at which the reply to a getattr may have that timeout.
+inline constexpr Duration kLeasedReplyDelay = 50ms;
+// The shard must wait this long after that check. The rest is for a caller that is preempted after its reply.
+inline constexpr Duration kMinLeaseGraceTime = 800ms;
+
 // Identifies a request to its KernelChannel, until the reply.
 using RequestHandle = void*;
 
@@ -42,6 +50,7 @@ struct EntryReply {
   // Otherwise the name and the attributes expire at once, because a paused or partitioned mount could not
   // invalidate them.
   bool is_permanent = false;
+  bool is_name_leased = false;  // The name, but not the attributes, gets kLeasedNameTimeout.
 };
 
 class InterruptHandler {
@@ -66,7 +75,12 @@ class KernelChannel {
   virtual bool send_status(RequestHandle request, int error_number) = 0;
   // They expire at once.
   virtual bool send_attributes(RequestHandle request, const Attributes& attributes) = 0;
+  // They get kLeasedAttributeTimeout only if the kernel receives the reply by `deadline`.
+  virtual bool send_leased_attributes(RequestHandle request, const Attributes& attributes,
+                                      TimePoint deadline) = 0;
   virtual bool send_entry(RequestHandle request, const EntryReply& entry) = 0;
+  // For a lookup. The name is absent for kLeasedNameTimeout.
+  virtual bool send_leased_absence(RequestHandle request) = 0;
   virtual bool send_opened_file(RequestHandle request, const FileInfo& info) = 0;
   virtual bool send_created_file(RequestHandle request, const Attributes& attributes,
                                  const FileInfo& info) = 0;

@@ -17,6 +17,9 @@ class MonitoredKernelCache final : public KernelCache {
   Task<Result<CachedAttributes>> access_path(HelperPool pool, const std::string& path, PathAccess access,
                                              SharedThreadId thread_id) override;
   bool invalidate_attributes(InodeId inode_id) override { return cache_.invalidate_attributes(inode_id); }
+  void revoke_attributes(uint64_t node_id, TimePoint deadline) override {
+    cache_.revoke_attributes(node_id, deadline);
+  }
   Task<> invalidate_pages(InodeId inode_id, ByteRange range) override;
   Task<> raise_size(InodeId inode_id, uint64_t size) override;
   const std::string& get_mount_point() const override { return cache_.get_mount_point(); }

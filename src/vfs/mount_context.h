@@ -17,12 +17,14 @@
 #include "vfs/directory_refresher.h"
 #include "vfs/inode_refresher.h"
 #include "vfs/kernel_channel.h"
+#include "vfs/kernel_leases.h"
 #include "vfs/load_recorder.h"
 #include "vfs/lock_table.h"
 #include "vfs/lookup_opens.h"
 #include "vfs/monitored_kernel_cache.h"
 #include "vfs/page_cache.h"
 #include "vfs/pending_creates.h"
+#include "vfs/permission_checks.h"
 #include "vfs/query_service.h"
 #include "vfs/rename_races.h"
 #include "vfs/special_inode_table.h"
@@ -118,6 +120,8 @@ struct MountContext {
   DirectoryNodes directory_nodes;
   DirectoryRefresher directory_refresher{directory_nodes, monitored_cache, inspector};
   WalkTracker walks{client, inspector, directory_nodes};
+  KernelLeases kernel_leases{client.get_namespace(), kernel_cache, inspector, directory_nodes};
+  PermissionCheckDetector permission_checks{inspector};
   DirectoryPlacer directory_placer{inspector};
   // The node that the reply to each thread's last request asked the kernel to move.
   BoundedCache<pid_t, NodeId> moving_node_ids;
@@ -149,7 +153,7 @@ struct MountContext {
   // The files for which announce_close() is in effect.
   absl::btree_multiset<InodeId> closing_inode_ids;
 
-  RenameRaceDetector rename_races{client.get_namespace(), inspector};
+  RenameRaceDetector rename_races{client.get_namespace(), inspector, kernel_leases};
   // The target of a symbolic link never changes.
   BoundedCache<InodeId, std::string> symlink_targets;
   SpecialInodeTable special_inodes;

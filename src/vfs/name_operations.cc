@@ -20,8 +20,7 @@ void send_directory(Request& request, const Attributes& attributes, NodeId node_
   EntryReply entry{attributes, node_id};
   // Before Linux 6.9 the kernel makes file handles, and the next mount uses `node_id` for another directory.
   entry.generation = static_cast<uint32_t>(absl::HashOf(attributes.inode_id));
-  if (!request.reply(&KernelChannel::send_entry, entry))
-    context.directory_nodes.remove_references(node_id, 1);
+  if (!request.reply_with_entry(entry)) context.directory_nodes.remove_references(node_id, 1);
 }
 
 Task<> reply_with_directory(Request& request, const Attributes& attributes, NodeId node_id) {
@@ -48,6 +47,8 @@ Task<bool> reply_with_moved_directory(Request& request, const Attributes& attrib
   const auto find_node = [&] { return nodes.find_movable_node(request.get_node_id(), attributes.inode_id); };
   if (!find_node() || !co_await request.get_inspector().is_lookup_retried(request.get_thread_id()))
     co_return false;
+  // A delayed reply for the earlier name would give the moved entry a timeout.
+  co_await request.get_context().kernel_leases.get_names().wait_for_all_names();
   const std::optional<NodeId> node_id = find_node();
   if (!node_id || request.has_replied()) co_return false;
   nodes.begin_move(*node_id, {request.get_node_id(), name});
@@ -75,7 +76,7 @@ Task<Status> reply_with_entry(Request& request, const std::string& name, Result<
   co_await context.page_cache.prepare_attribute_reply(attributes);
   context.refresher.record_reported_size(attributes);
   if (!request.has_replied()) context.walks.record_file(request.get_thread_id(), attributes);
-  if (request.reply(&KernelChannel::send_entry, {attributes}) && attributes.type != FileType::kRegular)
+  if (request.reply_with_entry({attributes}) && attributes.type != FileType::kRegular)
     context.special_inodes.add_reference(attributes);
   co_return {};
 }
@@ -100,6 +101,7 @@ Task<Result<InodeReply>> look_up_dangling_entry(const Request& request, const Li
 // Another client may change a name between the kernel's lookup and its open, create or stat. The kernel
 // retries only once, so the lookup of that retry keeps its file alive, or an absent name absent.
 Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry) {
+  const auto leased_names = request.get_context().rename_races.get_leased_names();
   const CreateCall call = co_await request.get_inspector().inspect_create_call(request.get_thread_id());
   MountContext& context = request.get_context();
   // An unknown call may be the thread's next one, so it reserves only one name.
@@ -118,7 +120,8 @@ Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry) {
   if (reply.has_error_code(ErrorCode::kStaleHandle)) reply = co_await look_up_dangling_entry(request, link);
   if (!request.has_replied())
     context.walks.finish_lookup({request.get_thread_id(), request.get_node_id()}, link.name, reply);
-  Status status = co_await context.rename_races.check_lookup(request.get_thread_id(), link, reply);
+  Status status =
+      co_await context.rename_races.check_lookup(request.get_thread_id(), link, reply, leased_names);
   if (status && is_directory && context.directory_nodes.uses_aliases()) {
     // The opendir of a replaced node would need another retry.
     const std::optional<OpenCall> open =
@@ -209,29 +212,44 @@ Task<Status> handle_lookup(Request& request, Link link) {
   if (const std::optional<Retry> retry = request.find_retry())
     co_return co_await handle_repeated_lookup(request, std::move(link), *retry);
   const Credentials credentials = request.get_credentials();
+  const auto leased_names = context.rename_races.get_leased_names();
   Result<InodeReply> reply;
-  if (const std::optional<OpenCall> call = co_await find_opening_call(request, plan.call)) {
+  auto leased_reply = context.kernel_leases.find_entry(credentials, link);
+  if (leased_reply) {
+    reply = std::move(*leased_reply);
+    if (reply)
+      co_await context.prefetcher.prefetch_next_entries({credentials, is_reading_files(request)}, link);
+  } else if (const std::optional<OpenCall> call = co_await find_opening_call(request, plan.call)) {
     reply = co_await look_up_for_open(request, link, *call, plan.is_last_name);
   } else {
     reply = co_await context.prefetcher.lookup_entry({credentials, is_reading_files(request)}, link);
   }
   // The kernel checks permissions with the attributes of any reply, so they must be current.
-  if (reply && reply->is_remote)
-    reply = co_await request.get_namespace().get_inode(credentials, reply->attributes.inode_id);
+  if (reply && reply->is_remote) {
+    const InodeId inode_id = reply->attributes.inode_id;
+    if (const Attributes* directory = context.kernel_leases.find_permissions(inode_id)) {
+      reply = InodeReply{.attributes = *directory};
+    } else {
+      reply = co_await request.get_namespace().get_inode(credentials, inode_id);
+    }
+  }
   if (!request.has_replied())
     context.walks.finish_lookup({request.get_thread_id(), request.get_node_id()}, link.name, reply);
   RIDGE_CO_TRY(
-      co_await request.get_context().rename_races.check_lookup(request.get_thread_id(), link, reply));
+      co_await context.rename_races.check_lookup(request.get_thread_id(), link, reply, leased_names));
   if (reply && reply->attributes.type == FileType::kDirectory &&
       co_await reply_with_moved_directory(request, reply->attributes, link.name)) {
     co_return {};
   }
   if (reply) co_await context.refresher.wait_for_repeated_refresh(reply->attributes.inode_id);
+  if (leased_reply) request.mark_as_leased(link, credentials);
   co_return co_await reply_with_entry(request, link.name, std::move(reply));
 }
 
 Task<Status> handle_readlink(Request& request, InodeId inode_id) {
   request.mark_as_repeatable();
+  if (request.get_namespace().get_leases().is_enabled())
+    request.get_context().permission_checks.record_readlink(request.get_thread_id());
   if (const std::string* target = request.get_context().symlink_targets.find(inode_id)) {
     request.reply(&KernelChannel::send_symlink_target, *target);
     co_return {};
@@ -243,6 +261,7 @@ Task<Status> handle_readlink(Request& request, InodeId inode_id) {
 }
 
 Task<Status> handle_mknod(Request& request, Link link, mode_t mode, dev_t device_number) {
+  request.begin_name_change(link);
   const std::optional<FileType> type = get_file_type(mode);
   if (!type) co_return make_error(ErrorCode::kInvalidArgument, "mode {:o} has no known file type", mode);
   if (type == FileType::kRegular && request.get_context().pending_creates.is_enabled()) {
@@ -263,6 +282,7 @@ Task<Status> handle_mknod(Request& request, Link link, mode_t mode, dev_t device
 
 Task<Status> handle_mkdir(Request& request, Link link, mode_t mode) {
   RIDGE_CO_TRY(request.apply_walk_assumptions());
+  request.begin_name_change(link);
   DirectoryPlacer& placer = request.get_context().directory_placer;
   Result<InodeReply> reply = co_await request.get_namespace().create(
       {.header = {request.get_credentials()},
@@ -277,6 +297,7 @@ Task<Status> handle_mkdir(Request& request, Link link, mode_t mode) {
 
 Task<Status> handle_symlink(Request& request, Link link, std::string target) {
   RIDGE_CO_TRY(request.apply_walk_assumptions());
+  request.begin_name_change(link);
   co_return co_await reply_with_entry(
       request, link.name,
       co_await request.get_namespace().make_symlink(request.get_credentials(), link.directory_id, link.name,
@@ -284,6 +305,7 @@ Task<Status> handle_symlink(Request& request, Link link, std::string target) {
 }
 
 Task<Status> handle_link(Request& request, InodeId inode_id, Link link) {
+  request.begin_name_change(link);
   MountContext& context = request.get_context();
   ForcedSizeTracker::Scope scope(context.page_cache.get_forced_sizes(), inode_id);
   RIDGE_CO_ASSIGN(InodeReply reply, co_await request.get_namespace().link(request.get_credentials(), inode_id,
@@ -298,6 +320,7 @@ Task<Status> handle_link(Request& request, InodeId inode_id, Link link) {
 }
 
 Task<Status> handle_unlink(Request& request, Link link) {
+  request.begin_name_change(link);
   const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
   RIDGE_CO_TRY(request.apply_walk_assumptions());
   RIDGE_CO_TRY(co_await request.get_namespace().unlink(request.get_credentials(), link.directory_id,
@@ -308,6 +331,7 @@ Task<Status> handle_unlink(Request& request, Link link) {
 
 Task<Status> handle_rmdir(Request& request, Link link) {
   RIDGE_CO_TRY(request.apply_walk_assumptions());
+  request.begin_name_change(link);
   RIDGE_CO_TRY(co_await request.get_namespace().remove_directory(request.get_credentials(), link.directory_id,
                                                                  link.name));
   request.get_context().directory_nodes.remove_link({request.get_node_id(), link.name});
@@ -321,9 +345,13 @@ Task<Status> handle_rename(Request& request, Link source, Link destination, Node
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x} are not supported", flags);
   }
+  request.begin_name_change(source);
+  request.begin_name_change(destination, new_parent_id);
   RIDGE_CO_TRY(
       co_await request.get_namespace().rename(request.get_credentials(), source, destination,
                                               flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace));
+  request.get_context().kernel_leases.record_rename(request.get_thread_id(), source,
+                                                    destination.directory_id);
   if (request.reply(&KernelChannel::send_status, 0)) {
     request.get_context().directory_nodes.record_rename({request.get_node_id(), source.name},
                                                         {new_parent_id, destination.name});

@@ -192,6 +192,7 @@ std::optional<OpenFile> defer_create(const Request& request, const Link& link, i
 }
 
 Task<Status> handle_create(Request& request, Link link, mode_t mode, FileInfo info) {
+  request.begin_name_change(link);
   RIDGE_CO_TRY(co_await wait_for_mount_path(request));
   MountContext& context = request.get_context();
   WriteBatchers& batchers = get_create_batchers(request, link);
@@ -211,6 +212,7 @@ Task<Status> handle_create(Request& request, Link link, mode_t mode, FileInfo in
   if (context.pending_creates.record_create(directory_id, request.get_thread_id(), context.defers_creates) &&
       (co_await request.get_inspector().inspect_create_call(request.get_thread_id())).open_flags) {
     context.pending_creates.enable();
+    context.kernel_leases.get_names().cancel_updates(request.get_thread_id());
     request.reply(&KernelChannel::send_status, ENOSYS);
     co_return {};
   }
@@ -265,8 +267,6 @@ Task<Result<OpenFile>> return_file(OpenFile file) { co_return file; }
 }  // namespace
 
 Task<std::optional<OpenCall>> find_opening_call(Request& request, const PathCall* known_call) {
-  // A leased file is opened for reading without a request, and the lookup of an open takes no leases.
-  if (request.get_namespace().get_leases().is_enabled()) co_return std::nullopt;
   std::optional<OpenCall> call;
   if (known_call == nullptr) {
     call = co_await request.get_inspector().inspect_open_call(request.get_thread_id());
@@ -275,6 +275,9 @@ Task<std::optional<OpenCall>> find_opening_call(Request& request, const PathCall
   }
   const bool may_open_file =
       call && (call->flags & (O_PATH | O_DIRECTORY | O_EXCL)) == 0 && (call->flags & O_ACCMODE) != O_ACCMODE;
+  // A leased file is opened for reading without a request.
+  if (call && (call->flags & O_ACCMODE) == O_RDONLY && request.get_namespace().get_leases().is_enabled())
+    co_return std::nullopt;
   co_return may_open_file ? call : std::nullopt;
 }
 

@@ -36,6 +36,8 @@ class PageCache final : private ExternalCache {
                               bool is_read_write);
   void remove_file(InodeId inode_id, bool is_writable);
   bool is_open(InodeId inode_id) const { return files_.contains(inode_id); }
+  // True if the file has had a writable handle since its first open.
+  bool has_writer(InodeId inode_id) const { return is_open(inode_id) && files_.at(inode_id)->has_writer; }
   bool has_open_files() const { return !files_.empty(); }
   // Returns the files that may have pages in a writable shared mapping.
   const absl::btree_set<InodeId>& get_mapped_inode_ids() const { return mapped_inode_ids_; }

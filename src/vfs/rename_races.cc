@@ -4,33 +4,91 @@
 
 namespace ridge {
 
-Task<Status> RenameRaceDetector::check_lookup(pid_t thread_id, const Link& link,
-                                              const Result<InodeReply>& reply) {
-  if (lookups_.size() >= max_thread_count_) erase_ended_threads();
-  ThreadLookups& lookups = lookups_[thread_id];
-  // The kernel repeats a lookup that has invalidated a cached name.
-  if (lookups.last.link != link) lookups.previous = std::move(lookups.last);
-  lookups.last = {link, reply ? std::optional(reply->attributes.inode_id) : std::nullopt};
-  if (!reply || lookups.previous.inode_id != lookups.last.inode_id ||
-      RIDGE_IS_BUG_PLANTED("rename-race-not-detected"))
-    co_return {};
-
-  const Attributes& attributes = reply->attributes;
-  if (attributes.type != FileType::kDirectory && attributes.link_count > 1) {
-    // A rename between two names of one file does nothing.
-    const Link source = lookups.previous.link;
-    const Result<InodeReply> entry =
-        co_await names_.lookup_entry({.is_prechecked = true}, source.directory_id, source.name);
-    if (entry && entry->attributes.inode_id == attributes.inode_id) co_return {};
+void RenameRaceDetector::record_leased_name(InodeId inode_id, const Link& link) {
+  const KernelNames& kernel_names = kernel_leases_.get_names();
+  if (rotation_number_ < kernel_names.get_first_recent_number()) {
+    tables_ = {std::make_shared<NameTable>(), tables_.front()};
+    rotation_number_ = kernel_names.get_last_number();
   }
-  co_return Error{ErrorCode::kNotFound, "another client has moved the source of the rename"};
+  auto& names = (*tables_.front())[inode_id];
+  auto* const name = std::ranges::find(names, link, &LeasedName::link);
+  (name == names.end() ? names.emplace_back(LeasedName{link}) : *name).number =
+      kernel_names.get_last_number();
+}
+
+// mkdir(2) is not repeated after ESTALE. With this wait, only a call that overlaps the other rename gets one.
+Task<> RenameRaceDetector::prepare_permission_check(pid_t thread_id) {
+  const KernelNames& kernel_names = kernel_leases_.get_names();
+  if (kernel_names.get_first_recent_number() > kernel_names.get_last_number()) co_return;
+  if (const std::shared_ptr<Event> expired = kernel_names.find_recalled_names_expiry();
+      expired && co_await inspector_.may_rename(thread_id))
+    co_await expired->wait();
+  get_lookups(thread_id).min_name_number = kernel_names.get_first_live_number();
+}
+
+std::vector<Link> RenameRaceDetector::list_leased_sources(const Link& link, InodeId inode_id,
+                                                          const LeasedNames& leased_names) {
+  std::vector<Link> links;
+  for (const auto& table : leased_names.tables) {
+    if (!table || !table->contains(inode_id) || RIDGE_IS_BUG_PLANTED("rename-of-leased-name-wins-twice"))
+      continue;
+    for (const LeasedName& name : table->at(inode_id)) {
+      if (name.link != link && name.number >= leased_names.min_number) links.push_back(name.link);
+    }
+  }
+  return links;
+}
+
+// A rename between two names of one file does nothing.
+Task<bool> RenameRaceDetector::is_other_name(Link link, const Attributes& attributes) {
+  if (attributes.type == FileType::kDirectory || attributes.link_count <= 1) co_return false;
+  const Result<InodeReply> entry =
+      co_await names_.lookup_entry({.is_prechecked = true}, link.directory_id, link.name);
+  co_return entry && entry->attributes.inode_id == attributes.inode_id;
+}
+
+Error RenameRaceDetector::refuse_lookup(pid_t thread_id) {
+  RIDGE_RECORD_BRANCH("lookup refused for a possible rename race");
+  kernel_leases_.suspend_directory_caching();
+  get_lookups(thread_id).last.is_refused = true;
+  return {ErrorCode::kStaleHandle, "another client may have moved the source of a rename"};
+}
+
+Task<Status> RenameRaceDetector::check_lookup(pid_t thread_id, const Link& link,
+                                              const Result<InodeReply>& reply, LeasedNames leased_names) {
+  ThreadLookups& lookups = get_lookups(thread_id);
+  // The kernel repeats a lookup that has invalidated a cached name.
+  const bool is_refused = lookups.last.link == link && lookups.last.is_refused;
+  if (lookups.last.link != link) lookups.previous = std::move(lookups.last);
+  lookups.last = {link, reply ? std::optional(reply->attributes.inode_id) : std::nullopt, get_time()};
+  if (!reply || RIDGE_IS_BUG_PLANTED("rename-race-not-detected")) co_return {};
+  const Attributes& attributes = reply->attributes;
+  if (is_refused) co_return refuse_lookup(thread_id);
+
+  leased_names.min_number = std::max(leased_names.min_number, lookups.min_name_number);
+  std::vector<Link> sources = list_leased_sources(link, attributes.inode_id, leased_names);
+  if (lookups.previous.inode_id == attributes.inode_id) {
+    if (!kernel_leases_.may_have_cached_directory(link.directory_id, lookups.previous.time)) {
+      if (co_await is_other_name(lookups.previous.link, attributes)) co_return {};
+      co_return Error{ErrorCode::kNotFound, "another client has moved the source of the rename"};
+    }
+    sources.push_back(lookups.previous.link);
+  }
+  if (sources.empty() || !co_await inspector_.may_rename(thread_id)) co_return {};
+  for (Link& source : sources) {
+    if (!co_await is_other_name(std::move(source), attributes)) co_return refuse_lookup(thread_id);
+  }
+  co_return {};
 }
 
 // Any running thread may be between the two lookups of a rename, so its entry is never evicted.
-void RenameRaceDetector::erase_ended_threads() {
+RenameRaceDetector::ThreadLookups& RenameRaceDetector::get_lookups(pid_t thread_id) {
   constexpr size_t kMinSweepInterval = 1024;
-  absl::erase_if(lookups_, [this](const auto& entry) { return inspector_.has_thread_ended(entry.first); });
-  max_thread_count_ = 2 * lookups_.size() + kMinSweepInterval;
+  if (lookups_.size() >= max_thread_count_) {
+    absl::erase_if(lookups_, [this](const auto& entry) { return inspector_.has_thread_ended(entry.first); });
+    max_thread_count_ = 2 * lookups_.size() + kMinSweepInterval;
+  }
+  return lookups_[thread_id];
 }
 
 }  // namespace ridge

@@ -7,38 +7,72 @@
 
 #include "client/namespace/namespace_client.h"
 #include "vfs/caller_inspector.h"
+#include "vfs/kernel_leases.h"
 
 namespace ridge {
 
 // rename(2) looks up the old name and then the new one. If both give one node, the kernel reports success and
 // sends no request, although another client may have made that rename in between. With `default_permissions`,
 // no other call makes two lookups without a getattr in between.
+//
+// With leases the kernel can omit that getattr, and the lookup of the old name. A lookup that may be the
+// second of such a rename then gets ESTALE, and the kernel repeats the call with all of its requests.
 class RenameRaceDetector {
  public:
-  RenameRaceDetector(NamespaceClient& names, CallerInspector& inspector)
-      : names_(names), inspector_(inspector) {}
+  struct LeasedName {
+    Link link;
+    uint64_t number = 0;  // That of KernelNames.
+  };
+  using NameTable = absl::flat_hash_map<InodeId, absl::InlinedVector<LeasedName, 1>>;
+  // Includes each name that the kernel may have used right before a request.
+  struct LeasedNames {
+    std::array<std::shared_ptr<NameTable>, 2> tables;
+    uint64_t min_number = 0;
+  };
 
+  RenameRaceDetector(NamespaceClient& names, CallerInspector& inspector, KernelLeases& kernel_leases)
+      : names_(names), inspector_(inspector), kernel_leases_(kernel_leases) {}
+
+  void record_leased_name(InodeId inode_id, const Link& link);
+  // Call it when a lookup arrives.
+  LeasedNames get_leased_names() const {
+    return {tables_, kernel_leases_.get_names().get_first_recent_number()};
+  }
+  // Call it for each getattr, and the second before the reply to one of a directory.
   void record_getattr(pid_t thread_id) { lookups_.erase(thread_id); }
+  Task<> prepare_permission_check(pid_t thread_id);
   // Call it with the result of each lookup. Returns kNotFound if `link` is the target of such a rename. After
   // that reply the kernel sends the rename, and the shard decides it.
-  Task<Status> check_lookup(pid_t thread_id, const Link& link, const Result<InodeReply>& reply);
+  Task<Status> check_lookup(pid_t thread_id, const Link& link, const Result<InodeReply>& reply,
+                            LeasedNames leased_names);
 
  private:
   struct Lookup {
     Link link;
     std::optional<InodeId> inode_id;  // Absent if the lookup failed.
+    TimePoint time;
+    bool is_refused = false;
   };
   // The last two different names since the thread's last getattr.
   struct ThreadLookups {
     Lookup previous;
     Lookup last;
+    uint64_t min_name_number = 0;  // Since that getattr the thread has used no leased name below it.
   };
 
-  void erase_ended_threads();
+  // Returns the other names under which the kernel may have just found the inode without a request.
+  static std::vector<Link> list_leased_sources(const Link& link, InodeId inode_id,
+                                               const LeasedNames& leased_names);
+  Task<bool> is_other_name(Link link, const Attributes& attributes);
+  Error refuse_lookup(pid_t thread_id);
+  ThreadLookups& get_lookups(pid_t thread_id);
 
   NamespaceClient& names_;
   CallerInspector& inspector_;
+  KernelLeases& kernel_leases_;
   absl::flat_hash_map<pid_t, ThreadLookups> lookups_;
+  std::array<std::shared_ptr<NameTable>, 2> tables_;  // The newer one is first.
+  uint64_t rotation_number_ = 0;                      // The last number in the older one.
   size_t max_thread_count_ = 0;
 };
 

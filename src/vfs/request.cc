@@ -37,6 +37,7 @@ Request::Request(MountContext& context, const KernelRequest& request)
       umask_(request.umask),
       load_caller_(context_.load_recorder.identify_caller(thread_id_, user_id_)) {
   resolve_node_move();
+  context_.kernel_leases.get_names().record_request(thread_id_);
   context_.channel.set_interrupt_handler(request_, this);
 }
 
@@ -119,6 +120,19 @@ bool Request::ignore_interrupts() {
   return true;
 }
 
+bool Request::lease_name(const Attributes* attributes) {
+  if (!leased_lookup_ || request_ == nullptr) return false;
+  const auto& [link, credentials] = *leased_lookup_;
+  return context_.kernel_leases.lease_name(thread_id_, node_id_, credentials, link, attributes);
+}
+
+bool Request::reply_with_entry(EntryReply entry) {
+  entry.is_name_leased = lease_name(&entry.attributes);
+  if (entry.is_name_leased)
+    context_.rename_races.record_leased_name(entry.attributes.inode_id, leased_lookup_->first);
+  return reply(&KernelChannel::send_entry, entry);
+}
+
 Task<> Request::reply_with_data(ByteChain data, bool may_suspend) {
   if (request_ == nullptr) co_return;
   read_bytes_ += data.size();
@@ -145,6 +159,7 @@ void Request::reply_with_error(int error_number) {
   if (request_ == nullptr) return;
   RequestHandle request = std::exchange(request_, nullptr);
   context_.channel.set_interrupt_handler(request, nullptr);
+  if (error_number != 0) context_.kernel_leases.get_names().cancel_updates(thread_id_);
   if (is_direct_read_) {
     context_.channel.send_status_from_helper(request, error_number);
   } else {
@@ -157,6 +172,7 @@ void Request::finish(const Status& status) {
   if (error_number == ENOENT) context_.last_not_found_reply = {thread_id_, get_time()};
   if (error_number == ESTALE) record_stale_error();
   if (error_number == EIO || error_number == ENOSPC) log_failure(status.error());
+  if (error_number == ENOENT && lease_name(nullptr)) reply(&KernelChannel::send_leased_absence);
   reply_with_error(error_number);
 }
 

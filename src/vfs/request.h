@@ -55,6 +55,16 @@ class Request final : private InterruptHandler {
     return request_ != nullptr &&
            (context_.channel.*function)(std::exchange(request_, nullptr), arguments...);
   }
+  // Leases have answered the lookup of `link`, so the kernel may cache the reply while they last.
+  void mark_as_leased(Link link, Credentials credentials) {
+    leased_lookup_.emplace(std::move(link), std::move(credentials));
+  }
+  // Sends `entry`, with a timeout for its name after mark_as_leased().
+  bool reply_with_entry(EntryReply entry);
+  // For a request that adds, replaces or removes `link` in the directory with `node_id`.
+  void begin_name_change(const Link& link, std::optional<NodeId> node_id = std::nullopt) const {
+    context_.kernel_leases.get_names().expect_update(thread_id_, node_id.value_or(node_id_), link);
+  }
   // Replies to a read. If `may_suspend`, the copy into the caller's memory may run on another thread.
   Task<> reply_with_data(ByteChain data, bool may_suspend);
   // Any reply to an asynchronous read locks the buffer's pages. If those are a mapping of this mount, an
@@ -101,6 +111,7 @@ class Request final : private InterruptHandler {
   void record_argument(const auto& /*argument*/) {}
   Task<Status> run_until_set(Task<Status> task, const bool& should_cancel);
   Task<Status> wait_for_payment(Task<> payment, LimitClass limit_class);
+  bool lease_name(const Attributes* attributes);
   void log_failure(const Error& error) const;
   void reply_with_error(int error_number);
   void mark_as_abandoned();
@@ -119,6 +130,7 @@ class Request final : private InterruptHandler {
   const uint32_t umask_;
   std::shared_ptr<LoadRecorder::Caller> load_caller_;  // Null if the request does not count as load.
   std::vector<PathStep> assumed_path_;
+  std::optional<std::pair<Link, Credentials>> leased_lookup_;
   TimePoint start_time_ = get_time();
   const uint64_t directory_record_count_ = context_.directory_nodes.get_record_count();
   uint64_t read_bytes_ = 0;

@@ -17,6 +17,8 @@ constexpr size_t kMaxUserCount = 64;
 // Leasing a name set costs the shard a listing, so it takes this many failed lookups.
 constexpr uint32_t kNameSetMissCount = RIDGE_STEP_SIZE(3);
 constexpr Duration kNameSetRetryDelay = 1s;
+// A directory without a lease on its times is tried again after this many periods.
+constexpr int kDirectoryRetryPeriodCount = 3;
 // This many confirmed reads of one shard in this time are worth a renewal.
 constexpr uint32_t kMaxConfirmedReadCount = 4;
 constexpr Duration kConfirmedReadWindow = 200ms;
@@ -40,12 +42,18 @@ uint64_t estimate_memory(const InodeReply& reply) {
 void LeaseCache::set_enabled(bool is_enabled) {
   is_enabled_ = is_enabled;
   if (is_enabled) return;
-  name_set_requests_.cancel_all();
+  background_requests_.cancel_all();
   for (const auto& [shard_id, shard] : shards_) {
     shard->renewal.cancel_all();
     shard->polling.cancel_all();
     set_holder(*shard, 0);
   }
+}
+
+// The shards do not wait for the kernel's use of earlier leases.
+void LeaseCache::set_kernel_cache_handler(KernelCacheHandler* handler) {
+  kernel_handler_ = handler;
+  for (const auto& [shard_id, shard] : shards_) drop_entries(*shard);
 }
 
 LeaseCache::ShardLeases& LeaseCache::get_shard(ShardId shard_id) {
@@ -65,7 +73,9 @@ bool LeaseCache::use_lease(ShardLeases& shard, TimePoint end_time) {
   if (RIDGE_IS_BUG_PLANTED("lease-used-after-expiry")) return end_time != TimePoint::min();
   const TimePoint now = get_time();
   if (now >= end_time) return false;
-  if (now + shard.validity_period / 4 >= shard.valid_until && shard.renewal_requested.has_waiters())
+  // A kernel asks again only after its timeout.
+  const Duration renewal_margin = shard.validity_period * (has_kernel_cache() ? 3 : 2) / 8;
+  if (now + renewal_margin >= shard.valid_until && shard.renewal_requested.has_waiters())
     request_renewal(shard);
   const bool is_valid = shard.is_valid_for({});
   if (is_valid) RIDGE_RECORD_BRANCH("read answered from a lease");
@@ -84,6 +94,57 @@ const Attributes* LeaseCache::find_attributes(InodeId inode_id, uint64_t layout_
   const auto inode = shard.inodes.find(inode_id);
   if (inode == shard.inodes.end() || inode->second.layout_version != layout_version) return nullptr;
   return use_lease(shard, inode->second.end_time) ? &inode->second.reply.attributes : nullptr;
+}
+
+const Attributes* LeaseCache::find_attributes(InodeId inode_id) {
+  ShardLeases& shard = get_shard(get_shard_id(inode_id));
+  const auto inode = shard.inodes.find(inode_id);
+  // The shard grants the others without the time for a kernel cache.
+  if (inode == shard.inodes.end() || !inode->second.credentials) return nullptr;
+  return use_lease(shard, inode->second.end_time) ? &inode->second.reply.attributes : nullptr;
+}
+
+const Attributes* LeaseCache::find_permissions(InodeId directory_id, const Link* link) {
+  ShardLeases& shard = get_shard(get_shard_id(directory_id));
+  const auto entry = shard.directories.find(directory_id);
+  if (entry == shard.directories.end()) return nullptr;
+  CachedDirectory& directory = entry->second;
+  if ((link != nullptr && directory.link != *link) || !use_lease(shard, directory.end_time)) return nullptr;
+  if (const TimePoint now = get_time(); now >= directory.refresh_time) {
+    directory.refresh_time = now + kDirectoryRetryPeriodCount * shard.validity_period;
+    background_requests_.spawn(refresh_directory(directory.credentials, directory_id));
+  }
+  return &directory.attributes;
+}
+
+Task<> LeaseCache::refresh_directory(Credentials credentials, InodeId directory_id) {
+  GetInodeRequest request{
+      {std::move(credentials)}, directory_id, {.should_lease = true, .has_kernel_cache = true}};
+  RequestStamp stamp;
+  const Result<InodeReply> reply = co_await call_read(get_shard_id(directory_id), request, stamp);
+  if (reply) insert_reply(stamp, request.header.credentials, *reply);
+}
+
+void LeaseCache::insert_permissions(ShardLeases& shard, TimePoint end_time, const Credentials& credentials,
+                                    const InodeReply& reply) {
+  if (!shard.directories.contains(reply.attributes.inode_id)) reserve_memory(shard, kInodeBytes);
+  CachedDirectory& directory = shard.directories[reply.attributes.inode_id];
+  const TimePoint now = get_time();
+  if (now >= directory.end_time) directory = {now};
+  directory.end_time = std::max(directory.end_time, end_time);
+  const int period_count =
+      reply.lease->covers_inode ? kLeaseLifetimePeriodCount / 2 : kDirectoryRetryPeriodCount;
+  directory.refresh_time = now + period_count * shard.validity_period;
+  directory.link.reset();  // The next lookup may get a lease on the parent's names, which the kernel can use.
+  directory.credentials = credentials;
+  directory.attributes = reply.attributes;
+}
+
+// A move or removal of the directory after that lookup recalls the lease.
+void LeaseCache::confirm_link(const RequestStamp& stamp, InodeId directory_id, const Link& link) {
+  auto& directories = get_shard(get_shard_id(directory_id)).directories;
+  const auto entry = directories.find(directory_id);
+  if (entry != directories.end() && entry->second.start_time < stamp.send_time) entry->second.link = link;
 }
 
 std::optional<LeaseCache::Entry> LeaseCache::find_entry(const Credentials& credentials, ShardId shard_id,
@@ -154,6 +215,7 @@ LeaseCache::ChangeScope::~ChangeScope() {
 
 void LeaseCache::ChangeScope::add_name(InodeId directory_id, const std::string& name) {
   cache_.own_changes_.begin_change(keys_.emplace_back(hash_name(directory_id, name)));
+  if (cache_.has_kernel_cache()) cache_.kernel_handler_->handle_name_change({directory_id, name});
   add_inode(directory_id);
   ShardLeases& shard = cache_.get_shard(shard_id_);
   const auto names = shard.present_names.find(directory_id);
@@ -163,6 +225,7 @@ void LeaseCache::ChangeScope::add_name(InodeId directory_id, const std::string& 
 
 void LeaseCache::ChangeScope::add_inode(InodeId inode_id) {
   if (cache_.get_shard(shard_id_).inodes.erase(inode_id) == 0) return;
+  if (cache_.has_kernel_cache()) cache_.kernel_handler_->handle_recall({inode_id});
   cache_.own_changes_.begin_change(keys_.emplace_back(to_integer(inode_id)));
   header_.released_leases.push_back({inode_id, cache_.caller_.is_open(inode_id)});
 }
@@ -190,7 +253,9 @@ std::optional<TimePoint> LeaseCache::accept_grant(const RequestStamp& stamp, con
     shard.valid_until = stamp.send_time + grant.validity_period;
     shard.valid_until_wall_time = stamp.send_wall_time + grant.validity_period;
   }
-  const TimePoint end_time = stamp.send_time + kLeaseLifetimePeriodCount * grant.validity_period;
+  const int grace_period_count = has_kernel_cache() ? kLeaseGracePeriodCount : 0;
+  const TimePoint end_time =
+      stamp.send_time + (kLeaseLifetimePeriodCount - grace_period_count) * grant.validity_period;
   // The shard counts from its last grant, which can be much later than the request. It waits as long for the
   // holder of an exclusive lease as for that of a content lease.
   const int period_count = should_lease_exclusively_ ? kContentPollingPeriodCount : kLeaseLifetimePeriodCount;
@@ -206,6 +271,7 @@ void LeaseCache::insert_reply(const RequestStamp& stamp, const Credentials& cred
   const std::optional<TimePoint> end_time = reply.lease ? accept_grant(stamp, *reply.lease) : std::nullopt;
   if (!end_time) return;
   ShardLeases& shard = get_shard(stamp.shard_id);
+  if (reply.lease->covers_permissions) insert_permissions(shard, *end_time, credentials, reply);
   if (reply.lease->covers_inode && may_cache(stamp, to_integer(reply.attributes.inode_id))) {
     reserve_memory(shard, estimate_memory(reply));
     shard.inodes[reply.attributes.inode_id] = {*end_time, reply.layout ? reply.layout->layout_version : 0,
@@ -244,6 +310,7 @@ void LeaseCache::record_missing_name(const Credentials& credentials, InodeId dir
 }
 
 uint64_t LeaseCache::add_to_name_set(InodeId directory_id, std::string_view name) {
+  if (has_kernel_cache()) kernel_handler_->handle_name_change({directory_id, std::string(name)});
   ShardLeases& shard = get_shard(get_shard_id(directory_id));
   if (shard.name_sets.contains(directory_id)) reserve_memory(shard, kHashBytes);
   const auto entry = shard.name_sets.find(directory_id);
@@ -254,10 +321,12 @@ uint64_t LeaseCache::add_to_name_set(InodeId directory_id, std::string_view name
 
 void LeaseCache::request_name_set(InodeId directory_id, NameSet& name_set, bool is_extension) {
   name_set.next_request_time = TimePoint::max();
-  name_set_requests_.spawn(lease_name_set({{.credentials = name_set.credentials, .name_set_id = name_set.id},
-                                           directory_id,
-                                           is_extension,
-                                           should_lease_exclusively_}));
+  background_requests_.spawn(
+      lease_name_set({{.credentials = name_set.credentials, .name_set_id = name_set.id},
+                      directory_id,
+                      is_extension,
+                      should_lease_exclusively_,
+                      has_kernel_cache()}));
 }
 
 Task<> LeaseCache::lease_name_set(LeaseNameSetRequest request) {
@@ -294,6 +363,7 @@ void LeaseCache::reserve_memory(ShardLeases& shard, uint64_t size_bytes) {
 
 void LeaseCache::drop_entries(ShardLeases& shard) {
   shard.inodes.clear();
+  shard.directories.clear();
   shard.present_names.clear();
   shard.name_sets.clear();
   inserted_bytes_ -= std::exchange(shard.inserted_bytes, 0);
@@ -340,9 +410,15 @@ Task<Result<PollRecallsReply>> LeaseCache::acknowledge_recalls(ShardLeases& shar
 
 void LeaseCache::process_recall(ShardLeases& shard, LeaseKey key) {
   ++shard.recall_sequence;
+  if (has_kernel_cache()) kernel_handler_->handle_recall(key);
   switch (key.kind) {
     case LeaseKind::kInode:
       shard.inodes.erase(key.inode_id);
+      if (const auto entry = shard.directories.find(key.inode_id); entry != shard.directories.end())
+        entry->second.refresh_time = get_time() + kDirectoryRetryPeriodCount * shard.validity_period;
+      break;
+    case LeaseKind::kPermissions:
+      shard.directories.erase(key.inode_id);
       break;
     case LeaseKind::kPresentNames:
       shard.present_names.erase(key.inode_id);

@@ -29,6 +29,17 @@ class ContentRecallHandler {
   virtual void handle_delegation_recall(ShardId delegated_shard_id) = 0;
 };
 
+// A kernel that caches under the client's leases, for up to kLeaseGracePeriodCount periods after a find
+// function has returned. Its functions must not call the LeaseCache.
+class KernelCacheHandler {
+ public:
+  virtual ~KernelCacheHandler() = default;
+  // The kernel must start no use of the lease once it returns. A change of the client itself can end it too.
+  virtual void handle_recall(LeaseKey key) = 0;
+  // The same for a name that the client is about to add, replace or remove.
+  virtual void handle_name_change(const Link& link) = 0;
+};
+
 // The names and inodes that a client holds leases on (protocol/lease_messages.h). What a find function
 // returns is current at the time of the call. A returned pointer is valid until the caller suspends or
 // inserts.
@@ -74,11 +85,18 @@ class LeaseCache {
   // depend on it, but disabling the cache ends them.
   void set_enabled(bool is_enabled);
   bool is_enabled() const { return is_enabled_; }
+  // `handler` may be null. No read may be in progress.
+  void set_kernel_cache_handler(KernelCacheHandler* handler);
+  bool has_kernel_cache() const { return kernel_handler_ != nullptr; }
 
   // The reply has a layout if the inode is a regular file that `credentials` may open for reading.
   const InodeReply* find_inode(const Credentials& credentials, InodeId inode_id);
   // Returns null unless the file is known to have `layout_version`.
   const Attributes* find_attributes(InodeId inode_id, uint64_t layout_version);
+  const Attributes* find_attributes(InodeId inode_id);
+  // Only with a kernel cache. Of the result, the times and counts may be outdated. With a `link`, it returns
+  // null unless that is known to be the directory's name.
+  const Attributes* find_permissions(InodeId directory_id, const Link* link = nullptr);
   // `shard_id` is the shard of the name. `credentials` may search the directory.
   std::optional<Entry> find_entry(const Credentials& credentials, ShardId shard_id, InodeId directory_id,
                                   const std::string& name);
@@ -100,6 +118,8 @@ class LeaseCache {
   // `link` is the name of a lookup, or null.
   void insert_reply(const RequestStamp& stamp, const Credentials& credentials, const InodeReply& reply,
                     const Link* link = nullptr);
+  // Call it after the insertion of a lookup's reply that names a directory.
+  void confirm_link(const RequestStamp& stamp, InodeId directory_id, const Link& link);
   void insert_attributes(const RequestStamp& stamp, const LeaseGrant& grant, const Attributes& attributes,
                          uint64_t layout_version);
   // A lookup in the directory was kNotFound. After a few of these its name set is leased.
@@ -137,6 +157,14 @@ class LeaseCache {
     std::optional<Credentials> credentials;  // Absent if only find_attributes() may use it.
     InodeReply reply;
   };
+  struct CachedDirectory {
+    TimePoint start_time;
+    TimePoint end_time = TimePoint::min();
+    TimePoint refresh_time;  // The next use then asks for new leases in the background.
+    Credentials credentials;
+    Attributes attributes;
+    std::optional<Link> link;  // A lookup has found it during the lease.
+  };
   struct PresentNames {
     TimePoint end_time = TimePoint::min();
     absl::InlinedVector<Credentials, 1> users;  // Each has searched the directory during this lease.
@@ -166,6 +194,7 @@ class LeaseCache {
     bool is_content_polling_suspended = false;  // The holder is kept, even while it is not polled.
     Condition polling_extended;
     absl::node_hash_map<InodeId, CachedInode> inodes;
+    absl::node_hash_map<InodeId, CachedDirectory> directories;
     absl::flat_hash_map<InodeId, PresentNames> present_names;
     absl::flat_hash_map<InodeId, NameSet> name_sets;
     uint64_t inserted_bytes = 0;  // An estimate, since the maps were last empty.
@@ -204,18 +233,22 @@ class LeaseCache {
   Task<> renew_leases(ShardLeases& shard);
   void request_name_set(InodeId directory_id, NameSet& name_set, bool is_extension);
   Task<> lease_name_set(LeaseNameSetRequest request);
+  void insert_permissions(ShardLeases& shard, TimePoint end_time, const Credentials& credentials,
+                          const InodeReply& reply);
+  Task<> refresh_directory(Credentials credentials, InodeId directory_id);
 
   ShardCaller& caller_;
   bool is_enabled_ = false;
   bool should_lease_exclusively_ = false;
   ContentRecallHandler* content_handler_ = nullptr;
+  KernelCacheHandler* kernel_handler_ = nullptr;
   DeferredCreates deferred_creates_;
   OwnChanges own_changes_;
   uint64_t last_request_number_ = 0;
   uint64_t last_name_set_id_ = 0;
   uint64_t inserted_bytes_ = 0;
   absl::btree_map<ShardId, std::unique_ptr<ShardLeases>> shards_;
-  TaskGroup name_set_requests_;
+  TaskGroup background_requests_;
 };
 
 }  // namespace ridge

@@ -57,9 +57,13 @@ void LookupPrefetcher::forget_directory(InodeId directory_id) {
   if (find_listing(directory_id) != nullptr) listings_.pop_front();
 }
 
-Task<Result<InodeReply>> LookupPrefetcher::lookup_entry(const Caller& caller, const Link& link) {
+Task<> LookupPrefetcher::prefetch_next_entries(const Caller& caller, const Link& link) {
   if (std::vector<std::string> names = follow_listing(link); !names.empty())
     co_await prefetch_entries(caller, link.directory_id, std::move(names));
+}
+
+Task<Result<InodeReply>> LookupPrefetcher::lookup_entry(const Caller& caller, const Link& link) {
+  co_await prefetch_next_entries(caller, link);
   const ShardId shard_id = names_.get_name_shard(link.directory_id, link.name);
   const bool is_miss =
       !names_.get_leases().find_entry(caller.credentials, shard_id, link.directory_id, link.name);

@@ -35,6 +35,8 @@ class LookupPrefetcher {
   void forget_directory(InodeId directory_id);
   // Returns the result of NamespaceClient::lookup_entry(). The arguments must outlive the task.
   Task<Result<InodeReply>> lookup_entry(const Caller& caller, const Link& link);
+  // Only the prefetch of lookup_entry(), for a lookup that needs no request.
+  Task<> prefetch_next_entries(const Caller& caller, const Link& link);
 
  private:
   // Programs such as find look up only the subdirectories, so those are tracked apart from the other entries.

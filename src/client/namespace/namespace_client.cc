@@ -31,8 +31,10 @@ std::optional<InodeReply> NamespaceClient::open_leased_inode(const Credentials& 
   return *reply;
 }
 
-bool NamespaceClient::should_lease(const OpenOptions& open) const {
-  return leases_.is_enabled() && is_read_only(open);
+// The lookup of a mount's open may find a directory of the path.
+void NamespaceClient::request_leases(OpenOptions& open) const {
+  open.should_lease = leases_.is_enabled() && (is_read_only(open) || open.is_optional);
+  open.has_kernel_cache = leases_.has_kernel_cache();
 }
 
 ShardCaller::PendingOpen NamespaceClient::begin_open(ShardId shard_id, const OpenOptions& open) {
@@ -85,7 +87,7 @@ Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, 
     } else if (!open.should_reserve_name && leases_.is_name_absent(user, directory_id, request.name)) {
       co_return make_not_found_error(request.name);
     }
-    request.open.should_lease = should_lease(open);
+    request_leases(request.open);
     const ShardCaller::PendingOpen pending_open = begin_open(shard_id, open);
     LeaseCache::RequestStamp stamp;
     Result<InodeReply> reply = co_await leases_.call_read(shard_id, request, stamp);
@@ -95,6 +97,9 @@ Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, 
       const Link link{directory_id, request.name};
       leases_.insert_reply(stamp, user, *reply, &link);
     }
+    if (reply && reply->attributes.type == FileType::kDirectory &&
+        !(reply->lease && reply->lease->covers_name))
+      leases_.confirm_link(stamp, reply->attributes.inode_id, {directory_id, request.name});
     if (reply.has_error_code(ErrorCode::kNotFound)) leases_.record_missing_name(user, directory_id);
     if (reply || !router_.update_route(directory_id, reply.error(), was_route_reset)) co_return reply;
   }
@@ -118,7 +123,7 @@ Task<Result<InodeReply>> NamespaceClient::get_inode(Credentials credentials, Ino
                                                     OpenOptions open) {
   co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   if (auto reply = open_leased_inode(credentials, inode_id, open)) co_return std::move(*reply);
-  open.should_lease = should_lease(open);
+  request_leases(open);
   const ShardCaller::PendingOpen pending_open = begin_open(get_shard_id(inode_id), open);
   GetInodeRequest request{{std::move(credentials)}, inode_id, open};
   LeaseCache::RequestStamp stamp;

@@ -117,7 +117,7 @@ class NamespaceClient {
   Task<Status> check_shard(ShardId shard_id, CheckNamespaceReply& totals);
   std::optional<InodeReply> open_leased_inode(const Credentials& credentials, InodeId inode_id,
                                               const OpenOptions& open);
-  bool should_lease(const OpenOptions& open) const;
+  void request_leases(OpenOptions& open) const;
   // Keep the result until finish_open().
   [[nodiscard]] ShardCaller::PendingOpen begin_open(ShardId shard_id, const OpenOptions& open);
   void finish_open(const Result<InodeReply>& reply, const OpenOptions& open);

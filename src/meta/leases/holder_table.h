@@ -43,7 +43,8 @@ struct LeaseHolder {
 
   // Of MetadataLeaseTable.
   TimePoint valid_until;
-  uint64_t change_epoch = 0;  // The highest of any request that was granted a lease.
+  uint64_t change_epoch = 0;      // The highest of any request that was granted a lease.
+  bool has_kernel_cache = false;  // Once set, it stays.
 
   // Of ContentLeaseTable.
   bool has_content_leases = false;

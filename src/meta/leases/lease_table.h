@@ -40,9 +40,13 @@ class LeaseTable {
   void set_inode_release_hook(MetadataLeaseTable::InodeReleaseHook hook) {
     metadata_.set_inode_release_hook(std::move(hook));
   }
+  bool is_recent_change(WallTime change_time, WallTime now) const {
+    return std::chrono::abs(now - change_time) < options_.lease_validity_period;
+  }
   bool can_grant(LeaseKey key) const { return metadata_.can_grant(key); }
-  std::optional<LeaseGrant> grant_lease(RequestContext& context, LeaseKey key) {
-    return metadata_.grant_lease(context, key);
+  std::optional<LeaseGrant> grant_lease(RequestContext& context, LeaseKey key,
+                                        bool has_kernel_cache = false) {
+    return metadata_.grant_lease(context, key, has_kernel_cache);
   }
   bool has_lease(SessionId session_id, LeaseKey key) const { return metadata_.has_lease(session_id, key); }
   uint64_t find_name_set_id(const RequestContext& context, InodeId directory_id) const {

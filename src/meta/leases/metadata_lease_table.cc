@@ -32,6 +32,7 @@ MetadataLeaseTable::MetadataLeaseTable(Leadership& leadership, const ShardOption
   if (!record) return;
   RIDGE_RECORD_BRANCH("leases of an earlier term waited out");
   has_record_ = true;
+  recorded_wait_period_ = record->wait_period;
   last_valid_until_ = get_time() + record->wait_period;
   const auto holder = std::make_shared<LeaseHolder>();
   holder->valid_until = last_valid_until_;
@@ -46,7 +47,8 @@ bool MetadataLeaseTable::can_grant(LeaseKey key) const {
   return state == keys_.end() || get_time() >= state->second.next_grant_time;
 }
 
-std::optional<LeaseGrant> MetadataLeaseTable::grant_lease(RequestContext& context, LeaseKey key) {
+std::optional<LeaseGrant> MetadataLeaseTable::grant_lease(RequestContext& context, LeaseKey key,
+                                                          bool has_kernel_cache) {
   if (!can_grant(key)) return std::nullopt;
   const std::shared_ptr<LeaseHolder> holder =
       holders_.get_or_add_holder({context.session_id, context.caller.key_id}, context.caller.is_user_key);
@@ -60,6 +62,7 @@ std::optional<LeaseGrant> MetadataLeaseTable::grant_lease(RequestContext& contex
   lease->end_time = get_time() + kLeaseLifetimePeriodCount * holders_.get_wait_period();
   lease->name_set_id = key.kind == LeaseKind::kAbsentNames ? header_->name_set_id : 0;
   holder->change_epoch = std::max(holder->change_epoch, header_->change_epoch);
+  holder->has_kernel_cache |= has_kernel_cache;
   extend_validity(context.transaction, *holder);
   return holders_.make_grant(*holder);
 }
@@ -67,12 +70,19 @@ std::optional<LeaseGrant> MetadataLeaseTable::grant_lease(RequestContext& contex
 // The client extends its period only if the reply follows a confirmation of the leadership, so the next
 // leader starts its wait later than now.
 void MetadataLeaseTable::extend_validity(Transaction& transaction, LeaseHolder& holder) {
+  const Duration wait_period =
+      holders_.get_wait_period() * (1 + (holder.has_kernel_cache ? kLeaseGracePeriodCount : 0));
+  if (wait_period > recorded_wait_period_) {
+    recorded_wait_period_ = wait_period;
+    is_record_committed_ = false;
+  }
   if (!is_record_committed_) {
-    transaction.put(make_record_key(), encode(LeaseRecord{holders_.get_wait_period()}));
+    transaction.put(make_record_key(), encode(LeaseRecord{recorded_wait_period_}));
     has_record_ = true;
     maintenance_needed_.notify_all();
   }
-  holder.valid_until = last_valid_until_ = get_time() + holders_.get_wait_period();
+  holder.valid_until = get_time() + wait_period;
+  last_valid_until_ = std::max(last_valid_until_, holder.valid_until);
 }
 
 uint64_t MetadataLeaseTable::find_name_set_id(const RequestContext& context, InodeId directory_id) const {
@@ -137,7 +147,8 @@ void MetadataLeaseTable::recall_leases(LeaseKey key, bool is_for_one_name) {
 }
 
 void MetadataLeaseTable::recall_all_leases(InodeId inode_id) {
-  for (const LeaseKind kind : {LeaseKind::kInode, LeaseKind::kPresentNames, LeaseKind::kAbsentNames}) {
+  for (const LeaseKind kind :
+       {LeaseKind::kInode, LeaseKind::kPresentNames, LeaseKind::kAbsentNames, LeaseKind::kPermissions}) {
     recall_leases({inode_id, kind});
   }
 }
@@ -145,10 +156,10 @@ void MetadataLeaseTable::recall_all_leases(InodeId inode_id) {
 void MetadataLeaseTable::recall_all_present_names() {
   std::vector<LeaseKey> name_keys;
   for (const auto& [key, state] : keys_) {
-    if (key.kind == LeaseKind::kPresentNames) name_keys.push_back(key);
+    if (key.kind == LeaseKind::kPresentNames || key.kind == LeaseKind::kPermissions) name_keys.push_back(key);
   }
   // The order of `keys_` differs between processes, and a simulation must be reproducible.
-  std::ranges::sort(name_keys, {}, &LeaseKey::inode_id);
+  std::ranges::sort(name_keys, {}, [](LeaseKey key) { return std::pair(key.inode_id, key.kind); });
   for (const LeaseKey key : name_keys) recall_leases(key);
 }
 
@@ -224,10 +235,12 @@ Task<> MetadataLeaseTable::maintain_record() {
   if (has_record_ && get_time() >= last_valid_until_) {
     BackgroundTransaction(leadership_)->erase(make_record_key());
     has_record_ = is_record_committed_ = false;
+    recorded_wait_period_ = {};
   } else if (has_record_ && !is_record_committed_ && holders_.get_holder_count() > 0) {
+    const Duration wait_period = recorded_wait_period_;
     leadership_.begin_transaction().get(make_record_key());
     co_await leadership_.commit_transaction();
-    is_record_committed_ = true;
+    is_record_committed_ = wait_period == recorded_wait_period_;
   }
 }
 

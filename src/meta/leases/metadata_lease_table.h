@@ -20,7 +20,7 @@ struct RequestContext;
 // or changed, so nobody sees a change while a holder may still serve the old state.
 //
 // Leases are only in the leader's memory. One stored record says that some may exist, and makes all requests
-// to the next leader wait for one validity period.
+// to the next leader wait for as long as a holder can use them.
 class MetadataLeaseTable {
  public:
   // Runs when a session loses a LeaseKind::kInode lease, under which it may open the file until
@@ -36,7 +36,7 @@ class MetadataLeaseTable {
   // False if the table is full or the key was recalled a short time ago.
   bool can_grant(LeaseKey key) const;
   // Returns nullopt unless can_grant(). No intent lock may cover the key.
-  std::optional<LeaseGrant> grant_lease(RequestContext& context, LeaseKey key);
+  std::optional<LeaseGrant> grant_lease(RequestContext& context, LeaseKey key, bool has_kernel_cache);
   void extend_validity(Transaction& transaction, LeaseHolder& holder);
   bool has_lease(SessionId session_id, LeaseKey key) const;
   // Returns the id of the session's leased name set of the directory, or zero.
@@ -109,6 +109,7 @@ class MetadataLeaseTable {
   TimePoint last_valid_until_ = TimePoint::min();  // Of all holders, also those of earlier terms.
   bool has_record_ = false;
   bool is_record_committed_ = false;
+  Duration recorded_wait_period_{};
 
   std::deque<Barrier> barriers_;  // Numbered from `passed_barrier_` + 1.
   uint64_t passed_barrier_ = 0;

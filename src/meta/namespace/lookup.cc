@@ -19,21 +19,37 @@ bool can_lease_directory(Shard& shard, const Caller& caller, const Inode& direct
   return check_entries_unlocked(shard, directory.id) || !shard.get_intent_locks().take_wait_request();
 }
 
+std::optional<LeaseGrant> lease_inode(Shard& shard, RequestContext& context, const Inode& inode,
+                                      const OpenOptions& open) {
+  if (!open.should_lease || (open.access & kWriteAccess) != 0) return std::nullopt;
+  LeaseTable& leases = shard.get_leases();
+  std::optional<LeaseGrant> lease;
+  if (inode.directory && open.has_kernel_cache)
+    lease = leases.grant_lease(context, {inode.id, LeaseKind::kPermissions}, open.has_kernel_cache);
+  if (lease) lease->covers_permissions = true;
+  // Each mount walks through the directory, and its next new name would recall them all.
+  const bool is_stable = open.has_kernel_cache && !leases.is_recent_change(inode.change_time, context.now);
+  if (inode.directory &&
+      (!(open.should_lease_directory || is_stable) || !can_lease_directory(shard, context.caller, inode)))
+    return lease;
+  if (const auto inode_lease = leases.grant_lease(context, {inode.id}, open.has_kernel_cache)) {
+    if (!lease) lease = inode_lease;
+    lease->covers_inode = true;
+  }
+  return lease;
+}
+
 Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, RequestContext& context,
                                  InodeId inode_id, OpenOptions open, uint64_t last_lock_sequence) {
   RIDGE_ASSIGN(const Inode inode, load_unlocked_inode(services.shard, context.transaction, inode_id));
   if (open.is_optional &&
       (inode.type != FileType::kRegular || !check_access(context.caller, inode, open.access)))
-    open = {};
+    open = {.should_lease = open.should_lease, .has_kernel_cache = open.has_kernel_cache};
   RIDGE_TRY(check_open(services, context, inode, open));
   // Other shards read only owners and parents, possibly for the transaction that holds the lock.
   if (context.session_id != SessionId{})
     RIDGE_TRY(check_directory_attributes(services.shard, inode, last_lock_sequence));
-  std::optional<LeaseGrant> lease;
-  if (open.should_lease && (!inode.directory || (open.should_lease_directory &&
-                                                 can_lease_directory(services.shard, context.caller, inode))))
-    lease = services.shard.get_leases().grant_lease(context, {inode_id});
-  if (lease) lease->covers_inode = true;
+  const std::optional<LeaseGrant> lease = lease_inode(services.shard, context, inode, open);
   if (lease && inode.type == FileType::kRegular && check_access(context.caller, inode, kReadAccess)) {
     RIDGE_TRY(services.lifetime.register_session(context));
     services.lifetime.record_lease(context, inode_id);
@@ -111,17 +127,18 @@ Task<Result<InodeReply>> handle_lookup(Namespace& services, const Identity& iden
     }
     const LeaseKey names_key{request.directory_id, LeaseKind::kPresentNames};
     // While names are being removed, a lookup often precedes an unlink, which would recall the file's lease.
-    if (!services.shard.get_leases().can_grant(names_key) || services.entry_repairer.is_scan_pending())
+    if ((!services.shard.get_leases().can_grant(names_key) && !slot.entry.is_directory()) ||
+        services.entry_repairer.is_scan_pending())
       request.open.should_lease = false;
     const bool is_remote = get_shard_id(slot.entry.inode_id) != services.shard.get_id();
     Result<InodeReply> reply = is_remote ? make_remote_reply(slot.entry)
                                          : load_and_open(services, identity, context, slot.entry.inode_id,
                                                          request.open, last_lock_sequence);
     if (!reply || !request.open.should_lease) return reply;
-    if (auto lease = services.shard.get_leases().grant_lease(context, names_key)) {
-      lease->covers_name = true;
-      lease->covers_inode = reply->lease.has_value();
-      reply->lease = lease;
+    if (auto lease =
+            services.shard.get_leases().grant_lease(context, names_key, request.open.has_kernel_cache)) {
+      if (!reply->lease) reply->lease = lease;
+      reply->lease->covers_name = true;
     }
     return reply;
   };
@@ -172,7 +189,8 @@ Task<Result<LeaseNameSetReply>> handle_lease_name_set(Namespace& services, const
         (!is_extension && directory->directory->entry_count > kMaxNameSetEntryCount)) {
       return reply;
     }
-    reply.lease = leases.grant_lease(context, {directory_id, LeaseKind::kAbsentNames});
+    reply.lease =
+        leases.grant_lease(context, {directory_id, LeaseKind::kAbsentNames}, request.has_kernel_cache);
     if (reply.lease && request.should_be_exclusive &&
         check_access(context.caller, *directory, kWriteAccess) &&
         leases.grant_exclusive_lease(directory_id)) {

@@ -18,10 +18,17 @@ constexpr Duration kCacheRecoveryTime = 4s;
 constexpr int64_t kFrozenClockDrift = -999'990;
 
 struct Mount {
+  void pause_host() {
+    for (MountWorkload* workload : workloads) workload->handle_pause();
+    host.pause();
+  }
+
   MountState state;
   SimulatedHost& host;
   SimulatedHost& kernel_host;
+  const std::vector<MountWorkload*>& workloads;
   bool uses_leases = false;
+  bool should_pause_before_reply = false;
 };
 
 Task<> run_thread(kernel::Kernel& kernel, MountWorkload& workload, const MountState& mount) {
@@ -33,9 +40,16 @@ Task<> run_thread(kernel::Kernel& kernel, MountWorkload& workload, const MountSt
 }
 
 // The programs end with the mount's process.
-Task<> serve_mount(Client& client, const Mount& mount, bool defers_creates,
+Task<> serve_mount(Client& client, Mount& mount, bool defers_creates,
                    const std::vector<MountWorkload*>& workloads) {
-  kernel::Kernel kernel(mount.kernel_host, draw_value<Duration>({100us, 5ms, 30ms, 100ms}));
+  kernel::Kernel kernel(mount.kernel_host, mount.host.get_clock(),
+                        draw_value<Duration>({100us, 5ms, 30ms, 100ms}));
+  kernel.connection.pause_before_reply = [&mount] {
+    if (!std::exchange(mount.should_pause_before_reply, false)) return false;
+    increment_counter("fault: mount paused before a leased reply");
+    mount.pause_host();
+    return true;
+  };
   kernel::SimulatedKernelCache kernel_cache(kernel);
   kernel::SimulatedInspector inspector(kernel, /*may_inspect_calls=*/draw_boolean(0.75));
   kernel::SimulatedWatchdog watchdog(kernel, mount.host.get_clock());
@@ -61,8 +75,7 @@ Task<> serve_mount(Client& client, const Mount& mount, bool defers_creates,
   EXPECT_OK(co_await dispatcher.stop_requests([] { return true; }));
 }
 
-Task<> run_mount(SimulatedCluster& cluster, const Mount& mount,
-                 const std::vector<MountWorkload*>& workloads) {
+Task<> run_mount(SimulatedCluster& cluster, Mount& mount, const std::vector<MountWorkload*>& workloads) {
   const ClientOptions options{.connection = cluster.get_connection_options({.role = Role::kMount}),
                               .cache_bytes = draw_value<uint64_t>({0, 64 * kMiB}),
                               .uses_leases = mount.uses_leases,
@@ -77,9 +90,15 @@ Task<> run_mount(SimulatedCluster& cluster, const Mount& mount,
 
 Task<> pause_mount(Mount& mount, Duration duration) {
   increment_counter("fault: paused mount");
-  mount.host.pause();
+  mount.pause_host();
   co_await sleep_for(duration);
   mount.host.resume();
+}
+
+Task<> pause_mount_before_reply(Mount& mount, Duration duration) {
+  mount.should_pause_before_reply = true;
+  co_await sleep_for(duration);
+  if (!std::exchange(mount.should_pause_before_reply, false)) mount.host.resume();
 }
 
 Task<> isolate_mount(Mount& mount, Duration duration) {
@@ -114,8 +133,8 @@ Task<> stop_mount_repeatedly(Mount& mount, Duration max_interval) {
     const Duration duration = get_random_duration(0s, kMaxStopTime);
     spdlog::info("fault: stopping {} for {:.3f} s", mount.state.name, to_seconds(duration));
     // With leases, a frozen mount has old answers by design.
-    co_await draw_value({pause_mount, isolate_mount, mount.uses_leases ? pause_mount : freeze_mount})(
-        mount, duration);
+    co_await draw_value({pause_mount, isolate_mount,
+                         mount.uses_leases ? pause_mount_before_reply : freeze_mount})(mount, duration);
   }
 }
 
@@ -158,10 +177,11 @@ Task<> check_recall_from_capped_mount(Simulator& simulator) {
   MappingWorkload workload;
   CO_ASSERT_OK(co_await workload.create_files(*writer));
   CO_ASSERT_OK(co_await send_operator_command(cluster.get_connection(), SetRateLimitRequest{{}, 0, 1}));
+  const std::vector<MountWorkload*> workloads = {&workload};
   Mount mount{{"capped"},
               simulator.get_host(simulator.get_executing_host()->get_name()),
-              simulator.get_host("kernel-capped")};
-  const std::vector<MountWorkload*> workloads = {&workload};
+              simulator.get_host("kernel-capped"),
+              workloads};
   TaskGroup tasks;
   tasks.spawn(run_mount(cluster, mount, workloads));
   co_await sleep_for(3s);
@@ -173,7 +193,7 @@ Task<> check_recall_from_capped_mount(Simulator& simulator) {
   co_await tasks.join();
 }
 
-Scenario draw_mount_scenario() {
+Scenario draw_mount_scenario(bool is_for_leases) {
   Scenario scenario = draw_scenario();
   // The mount's timeouts are constants that suit the default leases.
   ShardOptions& shard = scenario.cluster.meta.shard;
@@ -186,7 +206,7 @@ Scenario draw_mount_scenario() {
   scenario.cancellation_probability = 0;
   scenario.client_count = scenario.tasks_per_client = 2;
   scenario.concurrent_fault_count = draw_value({0, 0, 1, 2});
-  scenario.duration = draw_value<Duration>({1s, 3s, 12s});
+  scenario.duration = draw_value<Duration>({is_for_leases ? 8s : 1s, 3s, 12s});
   scenario.max_fault_interval = scenario.duration / 2;
   scenario.max_think_time = scenario.duration / 40;
   return scenario;
@@ -202,18 +222,21 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name,
   if (is_rate_limited && draw_boolean(0.3)) co_return co_await check_recall_from_capped_mount(simulator);
   get_hooks().has_injected_fault = false;
   get_hooks().fastest_meta_clock = {};
-  const Scenario scenario = draw_mount_scenario();
+  const bool is_for_leases = draw_boolean(0.25);
+  const Scenario scenario = draw_mount_scenario(is_for_leases);
   spdlog::info("scenario: {}", format_scenario(scenario));
   SimulatedCluster cluster(simulator, scenario.cluster);
   CO_ASSERT_OK(co_await cluster.start());
   CO_ASSERT_ASSIGN(const auto client,
                    co_await Client::connect({.connection = cluster.get_connection_options()}));
-  const std::array all_workloads = {make_mount_path_workload(scenario), make_mount_rename_workload(scenario),
+  const std::array all_workloads = {make_mount_path_workload(scenario),
+                                    make_mount_rename_workload(scenario, is_for_leases),
                                     make_mount_contents_workload(scenario),
-                                    make_mount_mode_workload(scenario)};
+                                    make_mount_mode_workload(scenario), make_mount_lease_workload()};
   const std::array<std::vector<size_t>, 5> index_sets = {{{0}, {0, 1, 3}, {2}, {2}, {0, 1, 2}}};
+  const std::array<std::vector<size_t>, 4> lease_index_sets = {{{4}, {4}, {4}, {1}}};
   std::vector<MountWorkload*> workloads;
-  for (const size_t index : draw_element(index_sets)) {
+  for (const size_t index : is_for_leases ? draw_element(lease_index_sets) : draw_element(index_sets)) {
     workloads.push_back(all_workloads.at(index).get());
     CO_ASSERT_OK(co_await workloads.back()->create_files(*client));
   }
@@ -228,9 +251,9 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name,
   TaskGroup tasks;
   for (uint32_t index = 0; index < kMountCount; ++index) {
     const std::string name = fmt::format("client-mount-{}", index);
-    Mount& mount =
-        mounts.emplace_back(MountState{name}, cluster.get_host(name),
-                            simulator.get_host(fmt::format("kernel-{}", index)), draw_boolean(0.3));
+    Mount& mount = mounts.emplace_back(MountState{name}, cluster.get_host(name),
+                                       simulator.get_host(fmt::format("kernel-{}", index)), workloads,
+                                       is_for_leases || draw_boolean(0.3));
     clients.add_client(name, [&cluster, &mount, &workloads] { return run_mount(cluster, mount, workloads); });
     if (draw_boolean(scenario.duration > kMaxStopTime ? 0.6 : 0.15))
       tasks.spawn(stop_mount_repeatedly(mount, scenario.duration / 2));

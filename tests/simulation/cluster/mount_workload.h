@@ -18,6 +18,8 @@ class MountWorkload : public Workload {
  public:
   // Runs in the kernel's process, beside the threads of the same and other workloads. It closes its files.
   virtual Task<> run_calls(kernel::Thread& thread, const MountState& mount) = 0;
+  // A mount has just been paused.
+  virtual void handle_pause() {}
   // The checks are those of the calls.
   Task<> check_files(Client& /*client*/, const std::set<InodeId>& /*lost_inode_ids*/) final { co_return; }
 };
@@ -27,7 +29,9 @@ std::unique_ptr<MountWorkload> make_mount_path_workload(const Scenario& scenario
 // Checks permissions while clients change the mode.
 std::unique_ptr<MountWorkload> make_mount_mode_workload(const Scenario& scenario);
 // Lets mounts and clients race for the rename of one name.
-std::unique_ptr<MountWorkload> make_mount_rename_workload(const Scenario& scenario);
+std::unique_ptr<MountWorkload> make_mount_rename_workload(const Scenario& scenario, bool is_for_leases);
+// Polls the names and attributes in a directory that changes only once, so that the kernels cache them.
+std::unique_ptr<MountWorkload> make_mount_lease_workload();
 // Reads the sizes, bytes and mapped pages of open files that other mounts and clients change.
 std::unique_ptr<MountWorkload> make_mount_contents_workload(const Scenario& scenario);
 

@@ -19,7 +19,7 @@ Task<> Inode::drop_pages(ByteRange range) {
   }
 }
 
-Cache::Cache(Connection& connection) : connection_(connection) {
+Cache::Cache(Connection& connection, const SimulatedClock& clock) : connection_(connection), clock_(clock) {
   root_->inode = inodes_[kRootNodeId] = std::make_shared<Inode>();
   root_->inode->node_id = kRootNodeId;
   root_->inode->attributes.type = FileType::kDirectory;
@@ -40,19 +40,23 @@ Task<std::shared_ptr<Inode>> Cache::add_inode(const Reply& reply, uint64_t reque
   co_return inode;
 }
 
-Task<> Cache::apply_attributes(Inode& inode, const Attributes& attributes, uint64_t request_version) {
+Task<> Cache::apply_attributes(Inode& inode, const Attributes& attributes, uint64_t request_version,
+                               Duration timeout) {
   if (inode.attribute_version > request_version || inode.is_resizing)
     co_return increment_counter("kernel: discarded attributes");
-  co_await force_attributes(inode, attributes);
+  co_await force_attributes(inode, attributes, timeout);
 }
 
-Task<> Cache::force_attributes(Inode& inode, const Attributes& attributes) {
+Task<> Cache::force_attributes(Inode& inode, const Attributes& attributes, Duration timeout) {
   advance_version(inode);
+  inode.expiry_time = start_timeout(timeout);
+  inode.has_invalid_times = false;
   if (std::exchange(inode.attributes, attributes).size != attributes.size) co_await inode.drop_pages();
 }
 
 void Cache::raise_size(Inode& inode, uint64_t size) {
   advance_version(inode);
+  inode.has_invalid_times = true;
   inode.attributes.size = std::max(inode.attributes.size, size);
 }
 
@@ -83,6 +87,7 @@ void Cache::move_entry(const std::shared_ptr<Entry>& entry, std::shared_ptr<Entr
   unhash_entry(*entry);
   entry->parent = std::move(parent);
   entry->name = name;
+  absent_names.erase({entry->parent->inode->node_id, name});
   entries_[{entry->parent->inode->node_id, name}] = entry;
 }
 
@@ -109,6 +114,7 @@ void Cache::evict_entries(const Entry& ancestor, double probability) {
 void Cache::evict_inodes() {
   std::erase_if(inodes_, [this](const auto& item) {
     if (item.second.use_count() > 1) return false;
+    std::erase_if(absent_names, [&](const auto& name) { return name.first.first == item.first; });
     connection_.send_forget(item.first, item.second->lookup_count);
     return true;
   });

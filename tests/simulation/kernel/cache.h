@@ -6,6 +6,7 @@
 #include <set>
 
 #include "simulation/kernel/connection.h"
+#include "simulation/simulated_clock.h"
 
 namespace ridge::kernel {
 
@@ -24,6 +25,8 @@ struct Inode {
   NodeId node_id = 0;
   Attributes attributes;
   uint64_t attribute_version = 0;
+  TimePoint expiry_time = TimePoint::min();  // Of `attributes`.
+  bool has_invalid_times = false;            // The kernel has changed it. Its permissions stay valid.
   uint64_t lookup_count = 0;
   bool is_permanent = false;  // Its entry and attributes need no request.
   bool is_resizing = false;   // FUSE_I_SIZE_UNSTABLE.
@@ -33,7 +36,7 @@ struct Inode {
   Condition page_unlocked;
 };
 
-// A positive dentry. Negative ones expire at once, so the model keeps none.
+// A positive dentry.
 struct Entry {
   // True also for `other` itself.
   bool is_ancestor_of(const Entry& other) const {
@@ -43,6 +46,7 @@ struct Entry {
   std::shared_ptr<Entry> parent;
   std::string name;
   std::shared_ptr<Inode> inode;
+  TimePoint expiry_time = TimePoint::min();
 };
 
 class Cache {
@@ -51,7 +55,14 @@ class Cache {
   // As a request's version, it makes the reply's attributes replace any others.
   static constexpr uint64_t kForcedVersion = UINT64_MAX;
 
-  explicit Cache(Connection& connection);
+  // `clock` is that of the mount's host.
+  Cache(Connection& connection, const SimulatedClock& clock);
+
+  // A timeout starts when the caller runs after its reply.
+  TimePoint start_timeout(Duration timeout) const {
+    return timeout > 0s ? clock_.get_time() + timeout : TimePoint::min();
+  }
+  bool has_expired(TimePoint expiry_time) const { return clock_.get_time() > expiry_time; }
 
   const std::shared_ptr<Entry>& get_root() const { return root_; }
   std::shared_ptr<Inode> find_inode(NodeId node_id) const;
@@ -62,10 +73,16 @@ class Cache {
   uint64_t get_version() const { return version_; }
   // Makes the kernel discard the attributes of all earlier requests.
   void advance_version(Inode& inode) { inode.attribute_version = ++version_; }
+  // fuse_reverse_inval_inode(), without the pages.
+  void invalidate_attributes(Inode& inode) {
+    advance_version(inode);
+    inode.expiry_time = TimePoint::min();
+  }
   // fuse_change_attributes().
-  Task<> apply_attributes(Inode& inode, const Attributes& attributes, uint64_t request_version);
+  Task<> apply_attributes(Inode& inode, const Attributes& attributes, uint64_t request_version,
+                          Duration timeout = {});
   // The same without a condition, as for the reply to a setattr.
-  Task<> force_attributes(Inode& inode, const Attributes& attributes);
+  Task<> force_attributes(Inode& inode, const Attributes& attributes, Duration timeout = {});
   // fuse_write_update_attr().
   void raise_size(Inode& inode, uint64_t size);
 
@@ -83,6 +100,7 @@ class Cache {
   // Sends a forget for each inode without an entry or a user.
   void evict_inodes();
 
+  std::map<EntryKey, TimePoint> absent_names;  // The expiry times of the negative dentries.
   Semaphore rename_mutex{1};
   std::set<EntryKey> running_lookups;  // d_alloc_parallel() admits one for each name.
   Condition lookup_finished;
@@ -91,6 +109,7 @@ class Cache {
   void unhash_entry(const Entry& entry);
 
   Connection& connection_;
+  const SimulatedClock& clock_;
   uint64_t version_ = 0;
   std::shared_ptr<Entry> root_ = std::make_shared<Entry>();
   std::map<NodeId, std::shared_ptr<Inode>> inodes_;

@@ -24,10 +24,25 @@ void Connection::send_forget(NodeId node_id, uint64_t lookup_count) {
 }
 
 Task<> Connection::serve_requests(Dispatcher& dispatcher) {
+  TaskGroup tasks;
+  mount_tasks_ = &tasks;
   for (;; co_await request_queued_.wait()) {
     co_await sleep_for(get_random_duration(0us, 100us));
     for (; !queue_.empty(); queue_.pop_front()) queue_.front()(dispatcher);
   }
+}
+
+bool Connection::send_leased_attributes(RequestHandle request, const Attributes& attributes,
+                                        TimePoint deadline) {
+  mount_tasks_->spawn(write_leased_attributes(request, attributes, deadline, pause_before_reply()));
+  return true;
+}
+
+Task<> Connection::write_leased_attributes(RequestHandle request, Attributes attributes, TimePoint deadline,
+                                           bool is_paused) {
+  if (is_paused) co_await sleep_for(1ns);
+  finish_request(request, {.attributes = attributes,
+                           .attribute_timeout = get_time() < deadline ? kLeasedAttributeTimeout : 0s});
 }
 
 void Connection::reject_reply() {

@@ -15,6 +15,8 @@ struct Reply {
   bool is_permanent = false;
   FileInfo file;
   std::string bytes;
+  Duration name_timeout{};  // With a `node_id` of zero, the name is absent.
+  Duration attribute_timeout{};
 };
 
 // /dev/fuse: a queue from the kernel's process to the mount's. No request is interrupted.
@@ -27,6 +29,8 @@ class Connection final : public KernelChannel {
   void send_forget(NodeId node_id, uint64_t lookup_count);
   // For the mount. It never returns.
   Task<> serve_requests(Dispatcher& dispatcher);
+  // It runs before a reply with leased attributes. If it returns true, it has paused the mount.
+  std::function<bool()> pause_before_reply;
 
   void set_interrupt_handler(RequestHandle /*request*/, InterruptHandler* /*handler*/) override {}
   bool send_status(RequestHandle request, int error_number) override {
@@ -36,7 +40,15 @@ class Connection final : public KernelChannel {
     return finish_request(request, {.attributes = attributes});
   }
   bool send_entry(RequestHandle request, const EntryReply& entry) override {
-    return finish_request(request, {0, entry.attributes, entry.node_id, entry.is_permanent});
+    return finish_request(request, {.attributes = entry.attributes,
+                                    .node_id = entry.node_id,
+                                    .is_permanent = entry.is_permanent,
+                                    .name_timeout = entry.is_name_leased ? kLeasedNameTimeout : 0s});
+  }
+  bool send_leased_attributes(RequestHandle request, const Attributes& attributes,
+                              TimePoint deadline) override;
+  bool send_leased_absence(RequestHandle request) override {
+    return finish_request(request, {.name_timeout = kLeasedNameTimeout});
   }
   bool send_opened_file(RequestHandle request, const FileInfo& info) override {
     return finish_request(request, {.file = info});
@@ -79,10 +91,13 @@ class Connection final : public KernelChannel {
 
   [[noreturn]] static void reject_reply();
   bool finish_request(RequestHandle request, Reply reply);
+  Task<> write_leased_attributes(RequestHandle request, Attributes attributes, TimePoint deadline,
+                                 bool is_paused);
 
   std::deque<std::function<void(Dispatcher&)>> queue_;
   Condition request_queued_;
   std::map<RequestHandle, std::shared_ptr<PendingRequest>> pending_requests_;
+  TaskGroup* mount_tasks_ = nullptr;  // While serve_requests() runs.
 };
 
 }  // namespace ridge::kernel

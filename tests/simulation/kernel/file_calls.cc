@@ -36,7 +36,7 @@ Task<Status> Thread::close(File file) {
 
 Task<Result<Attributes>> Thread::fstat(const File& file) {
   const auto scope = enter_call({kFstat});
-  co_return co_await fetch_attributes(*file.entry->inode);
+  co_return co_await update_attributes(*file.entry->inode);
 }
 
 Task<Status> Thread::fchdir(const File& directory) {
@@ -49,7 +49,7 @@ Task<Result<uint64_t>> Thread::seek_to_end(const File& file) {
   const auto scope = enter_call();
   Inode& inode = *file.entry->inode;
   const Semaphore::Permit lock = co_await inode.lock_exclusive();
-  RIDGE_CO_TRY(co_await fetch_attributes(inode, /*has_handle=*/true));
+  RIDGE_CO_TRY(co_await update_attributes(inode, /*has_handle=*/true));
   co_return inode.attributes.size;
 }
 

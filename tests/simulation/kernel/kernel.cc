@@ -12,8 +12,9 @@ Task<> run_and_notify(Task<> task, std::shared_ptr<Event> finished) {
 
 }  // namespace
 
-Kernel::Kernel(SimulatedHost& host, Duration max_preemption_time)
-    : max_preemption_time_(max_preemption_time),
+Kernel::Kernel(SimulatedHost& host, const SimulatedClock& mount_clock, Duration max_preemption_time)
+    : cache(connection, mount_clock),
+      max_preemption_time_(max_preemption_time),
       process_(host.start_process([this] { return run_tasks(); })) {}
 
 std::shared_ptr<Event> Kernel::start_task(Task<> task) {

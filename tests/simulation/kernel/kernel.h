@@ -12,7 +12,7 @@ class Thread;
 class Kernel {
  public:
   // A thread that has got a reply is sometimes preempted for up to `max_preemption_time`.
-  Kernel(SimulatedHost& host, Duration max_preemption_time);
+  Kernel(SimulatedHost& host, const SimulatedClock& mount_clock, Duration max_preemption_time);
   Kernel(const Kernel&) = delete;
   ~Kernel() { process_->kill(); }
 
@@ -21,7 +21,7 @@ class Kernel {
   Duration draw_wake_up_delay() const;
 
   Connection connection;
-  Cache cache{connection};
+  Cache cache;
   std::map<pid_t, Thread*> threads;
   pid_t last_thread_id = 0;
   bool is_create_refused = false;  // The mount has answered a create with ENOSYS.

@@ -38,7 +38,7 @@ Task<> run_helper_thread(Kernel& kernel, std::string path, PathAccess access,
 Task<> notify_invalidation(Kernel& kernel, NodeId node_id, ByteRange range) {
   const std::shared_ptr<Inode> inode = kernel.cache.find_inode(node_id);
   if (!inode) co_return;
-  kernel.cache.advance_version(*inode);
+  kernel.cache.invalidate_attributes(*inode);
   co_await inode->drop_pages(range);
 }
 
@@ -74,7 +74,7 @@ Task<Result<CachedAttributes>> SimulatedKernelCache::run_access(HelperPool pool,
 
 bool SimulatedKernelCache::invalidate_attributes(InodeId inode_id) {
   const std::shared_ptr<Inode> inode = kernel_.cache.find_inode(to_integer(inode_id));
-  if (inode) kernel_.cache.advance_version(*inode);
+  if (inode) kernel_.cache.invalidate_attributes(*inode);
   return inode != nullptr;
 }
 

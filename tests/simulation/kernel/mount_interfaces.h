@@ -15,6 +15,9 @@ class SimulatedKernelCache final : public KernelCache {
     return run_access(pool, path, access, std::move(thread_id));
   }
   bool invalidate_attributes(InodeId inode_id) override;
+  void revoke_attributes(uint64_t node_id, TimePoint deadline) override {
+    if (get_time() < deadline) invalidate_attributes(InodeId{node_id});
+  }
   Task<> invalidate_pages(InodeId inode_id, ByteRange range) override;
   Task<> raise_size(InodeId inode_id, uint64_t size) override;
   const std::string& get_mount_point() const override { return mount_point_; }
@@ -40,6 +43,9 @@ class SimulatedInspector final : public CallerInspector {
     co_return !may_inspect_calls_ || get_call(thread_id).kind == kStat || get_call(thread_id).kind == kFstat;
   }
   Task<bool> is_changing_directory(pid_t /*thread_id*/) override { co_return false; }
+  Task<bool> may_rename(pid_t thread_id) override {
+    co_return !may_inspect_calls_ || get_call(thread_id).kind == kRename;
+  }
   Task<bool> is_lookup_retried(pid_t thread_id) override {
     co_return get_call(thread_id).kind == kStat || get_call(thread_id).kind == kOpen;
   }
@@ -76,6 +82,7 @@ class SimulatedInspector final : public CallerInspector {
   Task<std::string> read_job_id(pid_t /*thread_id*/) override { co_return ""; }
 
   bool has_thread_ended(pid_t thread_id) override { return !kernel_.threads.contains(thread_id); }
+  bool can_observe_preemption(pid_t /*thread_id*/) override { return true; }
   Task<> wait_for_preempted_threads(std::vector<pid_t> thread_ids) override;
   Task<> wait_for_call_return(pid_t thread_id) override { return wait_for_preempted_threads({thread_id}); }
 

@@ -48,6 +48,8 @@ std::invoke_result_t<Function, Thread&, Arguments&...> Thread::run_with_retry(Sy
   auto result = co_await (this->*attempt)(arguments...);
   if (!result.has_error_code(ErrorCode::kStaleHandle) || !may_retry_) co_return result;
   increment_counter("kernel: retry after ESTALE");
+  is_retry_ = true;
+  const absl::Cleanup finish_retry = [this] { is_retry_ = false; };
   co_return co_await (this->*attempt)(arguments...);
 }
 
@@ -60,7 +62,7 @@ Task<Result<Attributes>> Thread::stat(std::string path, bool should_synchronize)
 Task<Result<Attributes>> Thread::try_stat(const std::string& path, bool should_synchronize) {
   RIDGE_CO_ASSIGN(const auto entry, co_await walk_path(path));
   if (!should_synchronize) co_return entry->inode->attributes;
-  co_return co_await fetch_attributes(*entry->inode);
+  co_return co_await update_attributes(*entry->inode);
 }
 
 Task<Status> Thread::access(std::string path, uint32_t mask) {
@@ -91,7 +93,7 @@ Task<Status> Thread::try_mkdir(const std::string& path, uint32_t mode) {
   Inode& directory = *name.parent->inode;
   const Semaphore::Permit lock = co_await directory.lock_exclusive();
   may_retry_ = false;
-  RIDGE_CO_ASSIGN(const auto entry, co_await look_up_locked(name));
+  RIDGE_CO_ASSIGN(const auto entry, co_await look_up_locked({name.parent, name.name, /*needs_lookup=*/true}));
   may_retry_ = true;
   if (entry) co_return make_system_error(EEXIST, path);
   RIDGE_CO_TRY(co_await check_permission(directory, W_OK | X_OK));
@@ -110,7 +112,7 @@ Task<Status> Thread::try_link(const std::string& path, const std::string& new_pa
   RIDGE_CO_ASSIGN(const Name name, co_await walk_to_parent(new_path));
   Inode& directory = *name.parent->inode;
   const Semaphore::Permit directory_lock = co_await directory.lock_exclusive();
-  RIDGE_CO_ASSIGN(const auto entry, co_await look_up_locked(name));
+  RIDGE_CO_ASSIGN(const auto entry, co_await look_up_locked({name.parent, name.name, /*needs_lookup=*/true}));
   if (entry) co_return make_system_error(EEXIST, new_path);
   RIDGE_CO_TRY(co_await check_permission(directory, W_OK | X_OK));
   const Semaphore::Permit file_lock = co_await source->inode->lock_exclusive();
@@ -143,13 +145,14 @@ Task<Status> Thread::try_remove(const std::string& path, bool is_directory) {
   RIDGE_CO_TRY(co_await send_request(
       directory, is_directory ? &Dispatcher::start_rmdir : &Dispatcher::start_unlink, name.name.c_str()));
   kernel_.cache.advance_version(*entry->inode);
+  directory.has_invalid_times = entry->inode->has_invalid_times = true;
   kernel_.cache.invalidate_entry(*entry);
   co_return {};
 }
 
 Task<Status> Thread::rename(std::string path, std::string new_path) {
-  return run_with_retry(describe_call({}, PathCallKind::kRename, path, new_path), &Thread::try_rename, path,
-                        new_path);
+  return run_with_retry(describe_call({kRename}, PathCallKind::kRename, path, new_path), &Thread::try_rename,
+                        path, new_path);
 }
 
 // lock_rename().
@@ -174,7 +177,8 @@ Task<Status> Thread::try_rename(const std::string& path, const std::string& new_
 Task<Status> Thread::rename_locked(const Name& source, const Name& destination) {
   RIDGE_CO_ASSIGN(const auto entry, co_await look_up_locked(source));
   if (!entry) co_return make_system_error(ENOENT, source.name);
-  RIDGE_CO_ASSIGN(const auto target, co_await look_up_locked(destination));
+  RIDGE_CO_ASSIGN(const auto target,
+                  co_await look_up_locked({destination.parent, destination.name, /*needs_lookup=*/true}));
   if (entry->is_ancestor_of(*destination.parent)) co_return make_system_error(EINVAL, source.name);
   if (target && target->is_ancestor_of(*source.parent))
     co_return make_system_error(ENOTEMPTY, destination.name);
@@ -209,7 +213,8 @@ Task<Result<File>> Thread::try_open(const std::string& path, int flags, uint32_t
   File file;
   bool is_created = false;
   if ((flags & O_CREAT) != 0) {
-    RIDGE_CO_ASSIGN(is_created, co_await look_up_or_create(name, flags, mode, file));
+    RIDGE_CO_ASSIGN(is_created, co_await look_up_or_create({name.parent, name.name, (flags & O_EXCL) != 0},
+                                                           flags, mode, file));
   } else {
     RIDGE_CO_ASSIGN(file.entry, co_await look_up_name(name));
   }

@@ -1,5 +1,6 @@
 #include <absl/strings/str_split.h>
 
+#include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
 #include "simulation/kernel/thread.h"
 
@@ -21,13 +22,33 @@ Task<Result<Reply>> Thread::wait_for_reply(NodeId node_id, Connection::StartFunc
 Task<Result<Attributes>> Thread::fetch_attributes(Inode& inode, bool has_handle) {
   const uint64_t version = kernel_.cache.get_version();
   RIDGE_CO_ASSIGN(const Reply reply, co_await send_request(inode, &Dispatcher::start_getattr, has_handle));
-  co_await kernel_.cache.apply_attributes(inode, reply.attributes, version);
+  co_await kernel_.cache.apply_attributes(inode, reply.attributes, version, reply.attribute_timeout);
   co_return reply.attributes;
+}
+
+// fuse_update_get_attr().
+Task<Result<Attributes>> Thread::update_attributes(Inode& inode, bool has_handle) {
+  if (inode.has_invalid_times || kernel_.cache.has_expired(inode.expiry_time))
+    co_return co_await fetch_attributes(inode, has_handle);
+  increment_counter("kernel: cached attributes");
+  co_return inode.attributes;
+}
+
+bool Thread::may_use_cache(const Name& name, TimePoint expiry_time) const {
+  if (name.needs_lookup || is_retry_ || kernel_.cache.has_expired(expiry_time)) return false;
+  increment_counter("kernel: cached name");
+  return true;
+}
+
+bool Thread::is_cached_as_absent(const Name& name) const {
+  const auto entry = kernel_.cache.absent_names.find({name.parent->inode->node_id, name.name});
+  return entry != kernel_.cache.absent_names.end() && may_use_cache(name, entry->second);
 }
 
 // fuse_permission(). It uses the cached attributes, which can be those of another reply.
 Task<Status> Thread::check_permission(Inode& inode, uint32_t mask) {
-  if (!inode.is_permanent) RIDGE_CO_TRY(co_await fetch_attributes(inode));
+  const bool is_cached = inode.is_permanent || !kernel_.cache.has_expired(inode.expiry_time);
+  if (!is_cached) RIDGE_CO_TRY(co_await fetch_attributes(inode));
   const Attributes& attributes = inode.attributes;
   const int shift = attributes.user_id == user_id_ ? 6 : attributes.group_id == user_id_ ? 3 : 0;
   if (user_id_ == 0 || (attributes.mode >> shift & mask) == mask) co_return {};
@@ -37,15 +58,16 @@ Task<Status> Thread::check_permission(Inode& inode, uint32_t mask) {
 // fuse_dentry_revalidate(). Any error only invalidates the entry.
 Task<std::shared_ptr<Entry>> Thread::revalidate_entry(const Name& name) {
   std::shared_ptr<Entry> entry = kernel_.cache.find_entry(*name.parent, name.name);
-  if (!entry || entry->inode->is_permanent) co_return entry;
+  if (!entry || entry->inode->is_permanent || may_use_cache(name, entry->expiry_time)) co_return entry;
   const uint64_t version = kernel_.cache.get_version();
   const Result<Reply> reply =
       co_await send_request(*name.parent->inode, &Dispatcher::start_lookup, name.name.c_str());
   if (reply && reply->node_id == entry->inode->node_id) {
     co_await kernel_.cache.add_inode(*reply, version);
+    entry->expiry_time = kernel_.cache.start_timeout(reply->name_timeout);
     co_return entry;
   }
-  if (reply) kernel_.connection.send_forget(reply->node_id, 1);
+  if (reply && reply->node_id != 0) kernel_.connection.send_forget(reply->node_id, 1);
   kernel_.cache.invalidate_entry(*entry);
   entry.reset();
   kernel_.cache.evict_inodes();
@@ -55,12 +77,17 @@ Task<std::shared_ptr<Entry>> Thread::revalidate_entry(const Name& name) {
 Task<Result<std::shared_ptr<Entry>>> Thread::add_entry(const Name& name, const Reply& reply,
                                                        uint64_t request_version) {
   const std::shared_ptr<Inode> inode = co_await kernel_.cache.add_inode(reply, request_version);
-  co_return kernel_.cache.add_entry(name.parent, name.name, inode);
+  RIDGE_CO_ASSIGN(auto entry, kernel_.cache.add_entry(name.parent, name.name, inode));
+  entry->expiry_time = kernel_.cache.start_timeout(reply.name_timeout);
+  if (request_version == Cache::kForcedVersion) name.parent->inode->has_invalid_times = true;
+  co_return entry;
 }
 
 // fuse_lookup().
 Task<Result<std::shared_ptr<Entry>>> Thread::send_lookup(const Name& name) {
   Cache& cache = kernel_.cache;
+  if (is_cached_as_absent(name)) co_return std::shared_ptr<Entry>();
+  cache.absent_names.erase({name.parent->inode->node_id, name.name});
   const auto lookup = cache.running_lookups.emplace(name.parent->inode->node_id, name.name).first;
   const absl::Cleanup finish_lookup = [&] {
     cache.running_lookups.erase(lookup);
@@ -71,6 +98,10 @@ Task<Result<std::shared_ptr<Entry>>> Thread::send_lookup(const Name& name) {
       co_await send_request(*name.parent->inode, &Dispatcher::start_lookup, name.name.c_str());
   if (reply.has_error_code(ErrorCode::kNotFound)) co_return std::shared_ptr<Entry>();
   RIDGE_CO_TRY(reply);
+  if (reply->node_id == 0) {
+    cache.absent_names[*lookup] = cache.start_timeout(reply->name_timeout);
+    co_return std::shared_ptr<Entry>();
+  }
   co_return co_await add_entry(name, *reply, version);
 }
 
@@ -88,6 +119,7 @@ Task<Result<std::shared_ptr<Entry>>> Thread::look_up_locked(const Name& name) {
 // walk_component().
 Task<Result<std::shared_ptr<Entry>>> Thread::look_up_name(const Name& name) {
   if (name.name.empty() || name.name == ".") co_return name.parent;
+  if (is_cached_as_absent(name)) co_return make_system_error(ENOENT, name.name);
   std::shared_ptr<Entry> entry = co_await revalidate_entry(name);
   if (entry) co_return entry;
   const Semaphore::Permit lock = co_await name.parent->inode->lock_shared();

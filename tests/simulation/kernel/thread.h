@@ -12,7 +12,7 @@ struct File {
 
 // What /proc shows of a thread's system call.
 struct SystemCall {
-  enum class Kind : uint8_t { kOther, kStat, kFstat, kAccess, kOpen, kFtruncate };
+  enum class Kind : uint8_t { kOther, kStat, kFstat, kAccess, kOpen, kFtruncate, kRename };
 
   Kind kind = Kind::kOther;
   int open_flags = 0;
@@ -72,6 +72,7 @@ class Thread {
   struct Name {
     std::shared_ptr<Entry> parent;
     std::string name;
+    bool needs_lookup = false;  // LOOKUP_EXCL or LOOKUP_RENAME_TARGET.
   };
 
   // `start` is a function of Dispatcher, and the other arguments follow its header.
@@ -93,6 +94,9 @@ class Thread {
 
   // path_walk.cc
   Task<Result<Attributes>> fetch_attributes(Inode& inode, bool has_handle = false);
+  Task<Result<Attributes>> update_attributes(Inode& inode, bool has_handle = false);
+  bool may_use_cache(const Name& name, TimePoint expiry_time) const;
+  bool is_cached_as_absent(const Name& name) const;
   Task<Status> check_permission(Inode& inode, uint32_t mask);
   // These three return null if the name is absent. The last two need the directory's lock.
   Task<std::shared_ptr<Entry>> revalidate_entry(const Name& name);
@@ -127,6 +131,7 @@ class Thread {
   SystemCall call_;
   bool is_preempted_ = false;
   bool may_retry_ = false;
+  bool is_retry_ = false;  // LOOKUP_REVAL.
 };
 
 }  // namespace ridge::kernel
