@@ -46,7 +46,10 @@ Task<std::optional<Attributes>> find_leased_attributes(Request& request, InodeId
   MountContext& context = request.get_context();
   LeaseCache& leases = request.get_namespace().get_leases();
   if (!leases.is_enabled()) co_return std::nullopt;
-  // It also renews the directory's leases.
+  if (context.directory_nodes.find_attributes(request.get_node_id()) != nullptr && !request.has_replied() &&
+      leases.find_permissions(inode_id) == nullptr)
+    co_await context.path_renewer.renew_path(request.get_thread_id(), request.get_credentials());
+  // It also renews the directory's leases in the background.
   const bool has_permissions = leases.find_permissions(inode_id) != nullptr;
   const Attributes* attributes = leases.find_attributes(inode_id);
   if (attributes == nullptr && has_permissions && !request.has_replied() &&

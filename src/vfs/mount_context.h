@@ -23,6 +23,7 @@
 #include "vfs/lookup_opens.h"
 #include "vfs/monitored_kernel_cache.h"
 #include "vfs/page_cache.h"
+#include "vfs/path_renewer.h"
 #include "vfs/pending_creates.h"
 #include "vfs/permission_checks.h"
 #include "vfs/query_service.h"
@@ -122,6 +123,7 @@ struct MountContext {
   WalkTracker walks{client, inspector, directory_nodes};
   KernelLeases kernel_leases{client.get_namespace(), kernel_cache, inspector, directory_nodes};
   PermissionCheckDetector permission_checks{inspector};
+  PathRenewer path_renewer{client.get_namespace(), inspector};
   DirectoryPlacer directory_placer{inspector};
   // The node that the reply to each thread's last request asked the kernel to move.
   BoundedCache<pid_t, NodeId> moving_node_ids;
