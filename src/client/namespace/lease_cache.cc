@@ -104,6 +104,26 @@ const Attributes* LeaseCache::find_attributes(InodeId inode_id) {
   return use_lease(shard, inode->second.end_time) ? &inode->second.reply.attributes : nullptr;
 }
 
+const DirectoryPage* LeaseCache::find_listing(InodeId directory_id) {
+  ShardLeases& shard = get_shard(get_shard_id(directory_id));
+  const auto inode = shard.inodes.find(directory_id);
+  if (inode == shard.inodes.end() || !inode->second.listing || !use_lease(shard, inode->second.end_time))
+    return nullptr;
+  RIDGE_RECORD_BRANCH("listing answered from a lease");
+  return inode->second.listing.get();
+}
+
+void LeaseCache::insert_listing(TimePoint send_time, InodeId directory_id, const DirectoryPage& page) {
+  ShardLeases& shard = get_shard(get_shard_id(directory_id));
+  if (!shard.inodes.contains(directory_id)) return;
+  uint64_t size_bytes = 0;
+  for (const DirectoryEntry& entry : page.entries) size_bytes += sizeof(entry) + entry.name.size();
+  reserve_memory(shard, size_bytes);
+  const auto inode = shard.inodes.find(directory_id);
+  if (inode != shard.inodes.end() && inode->second.start_time < send_time)
+    inode->second.listing = std::make_unique<DirectoryPage>(page);
+}
+
 const Attributes* LeaseCache::find_permissions(InodeId directory_id, const Link* link) {
   ShardLeases& shard = get_shard(get_shard_id(directory_id));
   const auto entry = shard.directories.find(directory_id);
@@ -275,7 +295,7 @@ void LeaseCache::insert_reply(const RequestStamp& stamp, const Credentials& cred
   if (reply.lease->covers_inode && may_cache(stamp, to_integer(reply.attributes.inode_id))) {
     reserve_memory(shard, estimate_memory(reply));
     shard.inodes[reply.attributes.inode_id] = {*end_time, reply.layout ? reply.layout->layout_version : 0,
-                                               credentials, reply};
+                                               credentials, reply, get_time()};
   }
   if (link == nullptr || !reply.lease->covers_name ||
       !may_cache(stamp, hash_name(link->directory_id, link->name)))

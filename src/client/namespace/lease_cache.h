@@ -97,6 +97,8 @@ class LeaseCache {
   // Only with a kernel cache. Of the result, the times and counts may be outdated. With a `link`, it returns
   // null unless that is known to be the directory's name.
   const Attributes* find_permissions(InodeId directory_id, const Link* link = nullptr);
+  // Returns all entries of the directory, without attributes. The caller checks the permission.
+  const DirectoryPage* find_listing(InodeId directory_id);
   // `shard_id` is the shard of the name. `credentials` may search the directory.
   std::optional<Entry> find_entry(const Credentials& credentials, ShardId shard_id, InodeId directory_id,
                                   const std::string& name);
@@ -120,6 +122,8 @@ class LeaseCache {
                     const Link* link = nullptr);
   // Call it after the insertion of a lookup's reply that names a directory.
   void confirm_link(const RequestStamp& stamp, InodeId directory_id, const Link& link);
+  // `page` has all entries, and was requested at `send_time`. An earlier lease on the directory covers it.
+  void insert_listing(TimePoint send_time, InodeId directory_id, const DirectoryPage& page);
   void insert_attributes(const RequestStamp& stamp, const LeaseGrant& grant, const Attributes& attributes,
                          uint64_t layout_version);
   // A lookup in the directory was kNotFound. After a few of these its name set is leased.
@@ -156,6 +160,8 @@ class LeaseCache {
     uint64_t layout_version = 0;
     std::optional<Credentials> credentials;  // Absent if only find_attributes() may use it.
     InodeReply reply;
+    TimePoint start_time = TimePoint::max();
+    std::unique_ptr<DirectoryPage> listing;
   };
   struct CachedDirectory {
     TimePoint start_time;

@@ -250,10 +250,19 @@ Task<Status> NamespaceClient::rename(Credentials credentials, Link source, Link 
 }
 
 Task<Result<DirectoryPage>> NamespaceClient::read_directory_page(ReadDirectoryRequest request) {
+  // A mount checks the permission when it opens the directory.
+  const bool may_use_lease = leases_.is_enabled() && request.header.credentials.is_prechecked &&
+                             request.cursor == 0 && !request.should_include_attributes;
+  if (const DirectoryPage* page = may_use_lease ? leases_.find_listing(request.directory_id) : nullptr;
+      page != nullptr && page->entries.size() <= request.entry_limit)
+    co_return *page;
   co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   for (bool was_route_reset = false;;) {
+    const TimePoint send_time = get_time();
     Result<DirectoryPage> page =
         co_await caller_.call_read(router_.get_shard(request.directory_id, request.cursor), request);
+    if (may_use_lease && page && page->next_cursor >= kEndCursor)
+      leases_.insert_listing(send_time, request.directory_id, *page);
     if (page || !router_.update_route(request.directory_id, page.error(), was_route_reset)) co_return page;
   }
 }

@@ -100,6 +100,20 @@ def test_cached_call_sees_a_change(directories, name, writer_index):
         assert run_probe() == read_status(directories[0] / case.polled_name) != old_status
 
 
+@pytest.mark.parametrize("writer_index", [0, 1], ids=["other mount", "same mount"])
+@pytest.mark.parametrize("name", ["unlink", "create", "rename-directory"])
+def test_leased_listing_shows_a_change(directories, name, writer_index):
+    def is_listed_without_requests():
+        start_counts = read_request_counts(descriptor)
+        return os.listdir(directories[1]) and read_request_counts(descriptor) == start_counts
+
+    create_case_directory(directories[0])
+    with open_descriptor(directories[1], os.O_RDONLY) as descriptor:
+        wait_until(is_listed_without_requests, "the listing is leased", interval_s=0.01)
+    CASES[name].run_change(directories[writer_index])
+    assert set(os.listdir(directories[1])) == set(os.listdir(directories[0])) != {"file", "inner"}
+
+
 @requires_root
 @pytest.mark.parametrize("name", ["file", "inner"])
 def test_new_owner_may_change_a_cached_name(directories, name):
