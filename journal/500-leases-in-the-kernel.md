@@ -60,7 +60,7 @@ The worst of the last column's runs were 73 µs for `stat`, 104 ms for the impor
 The file of these calls was open on the mount. The build before had no ACLs, for which `ls` asks. Both tree walks are so short that the kernel's timeouts outlast
 much of a run; a larger tree costs a lookup and a getattr for each file. The last two columns include the leased listings and the parallel renewal, which were not measured by themselves.
 
-**Checks.** Two further planted bugs were removed, because 600 seeds did not find them reliably: a shard that waits only one period, and a mount that ignores preempted callers (found once).
+**Checks.** `RIDGE_PAUSE_COUNT=1024 RIDGE_PAUSED_MOUNT_COUNT=16` passed `test_calls_are_current_after_pauses` once. Two further planted bugs were removed, because 600 seeds did not find them reliably: a shard that waits only one period, and a mount that ignores preempted callers (found once).
 `specs/lease.pml` does not model the kernel's timeouts.
 
 ## Not built

@@ -52,9 +52,9 @@ enum class LeaseKind : uint8_t {
   kContents,      // No other session changes the contents of a file that the session has open.
   kExclusive,     // No other session reads or changes the directory's names, and nobody lists, changes or
                   // removes it.
-  kPermissions,  // The directory keeps its permissions and its own name. Its entries may change.
   kRanges,      // Only in a recall: the session commits the file's leased writes, and loses its range leases.
   kDelegation,  // Only in a recall: the shard of `inode_id` has ended its delegation to the recalling shard.
+  kPermissions,  // The directory keeps its permissions and its own name. Its entries may change.
 };
 
 // For a directory it covers the partition on the granting shard.
@@ -74,10 +74,10 @@ struct LeaseGrant {
   uint64_t recall_sequence = 0;  // The number of recalls that the holder had been sent before this grant.
   // Counts from when the request was sent. It applies only once the client has processed those recalls.
   Duration validity_period{};
+  bool covers_inode = false;        // LeaseKind::kInode, for the inode of the reply.
+  bool covers_name = false;         // LeaseKind::kPresentNames, for the directory of the request.
+  bool is_delegated = false;        // To RenewLeasesRequest::renewal_shard_id.
   bool covers_permissions = false;  // LeaseKind::kPermissions, for the inode of the reply.
-  bool covers_inode = false;  // LeaseKind::kInode, for the inode of the reply.
-  bool covers_name = false;   // LeaseKind::kPresentNames, for the directory of the request.
-  bool is_delegated = false;  // To RenewLeasesRequest::renewal_shard_id.
 };
 
 struct PollRecallsReply {
