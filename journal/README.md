@@ -142,6 +142,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [523](523-default-shard-count.md) The default shard count
 - [580](580-fair-queues.md) Fair queues, and scans that yield
 - [581](581-rate-limits.md) `ridge limit`
+- [590](590-trash.md) Trash
 
 ## The mount
 

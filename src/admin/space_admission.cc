@@ -4,6 +4,7 @@
 #include <set>
 
 #include "admin/cluster_view.h"
+#include "cluster/trash_space.h"
 #include "layout/pools.h"
 #include "layout/sources.h"
 #include "protocol/space_messages.h"
@@ -205,7 +206,9 @@ bool SpaceAdmission::has_space(const Demand& demand) const {
 
 Task<Status> SpaceAdmission::measure_space(bool should_check_activity) {
   Measurement measurement{.claimed_bytes = claimed_bytes_};
+  uint64_t trash_bytes = 0;
   if (should_check_activity && claimed_bytes_ == 0) {
+    trash_bytes = co_await measure_trash(connection_, pool_id_);
     RIDGE_CO_ASSIGN(const GetSpaceActivityReply activity,
                     co_await connection_.call_shard(kRootShard, GetSpaceActivityRequest{}));
     measurement.is_final =
@@ -221,6 +224,11 @@ Task<Status> SpaceAdmission::measure_space(bool should_check_activity) {
         report.is_reachable ? report.status.available_bytes : target.available_bytes;
     measurement.available_bytes[target.domain_id] += available_bytes;
     measurement.resync_bytes[target.domain_id] += available_bytes + target.resync_reserve_bytes;
+  }
+  // Resync purges the trash when it needs the space. Its bytes are assumed to be spread evenly.
+  for (auto& [domain_id, byte_count] : measurement.available_bytes) {
+    byte_count += trash_bytes / measurement.available_bytes.size();
+    measurement.resync_bytes[domain_id] += trash_bytes / measurement.available_bytes.size();
   }
   measurement.expiry_time = get_time() + kMeasurementLifetime;
   measurement_ = std::move(measurement);

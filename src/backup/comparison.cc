@@ -30,6 +30,12 @@ struct LoggedPermissions {
   Permissions permissions;
 };
 
+// Whether the inode has a name after the last change between two restores.
+struct LoggedDeletion {
+  uint64_t sequence = 0;
+  bool is_deleted = false;
+};
+
 // What is known of one inode. An inode without a name has no summary.
 struct InodeRecord {
   std::optional<InodeSummary> older;
@@ -37,7 +43,7 @@ struct InodeRecord {
   // The remaining fields are from the change log.
   // For an inode that the backup lacks, the changes that are still in effect take precedence.
   std::optional<InodeSummary> present;
-  bool is_deleted = false;
+  std::vector<LoggedDeletion> deletions_by_restore_count;
   bool has_undone_deletion = false;
   bool is_unreadable = false;
   bool has_unknown_permissions = false;
@@ -179,6 +185,14 @@ void merge_permissions(const BatchPosition& position, const Permissions& permiss
     history[position.restore_count] = {position.sequence, permissions};
 }
 
+// A restore from the trash takes a deletion back.
+void merge_deletion(const BatchPosition& position, bool is_deleted, InodeRecord& record) {
+  std::vector<LoggedDeletion>& history = record.deletions_by_restore_count;
+  if (history.size() <= position.restore_count) history.resize(position.restore_count + 1);
+  if (position.sequence >= history[position.restore_count].sequence)
+    history[position.restore_count] = {position.sequence, is_deleted};
+}
+
 void merge_change(InodeRecords& records, const BatchPosition& position, const InodeChange& change) {
   InodeRecord record = records.load_record(change.inode_id);
   if (change.link) {
@@ -186,9 +200,11 @@ void merge_change(InodeRecords& records, const BatchPosition& position, const In
                   !record.older && !position.is_undone ? record.present : record.newer);
     record.has_unknown_permissions |= !change.permissions;
     if (record.older && change.permissions) merge_permissions(position, *change.permissions, record);
-  } else {
-    (!record.older && position.is_undone ? record.has_undone_deletion : record.is_deleted) = true;
   }
+  if (record.older || !position.is_undone)
+    merge_deletion(position, !change.link, record);
+  else
+    record.has_undone_deletion |= !change.link;
   records.store_record(change.inode_id, record);
 }
 
@@ -199,7 +215,9 @@ std::optional<InodeSummary> get_older_summary(const InodeRecord& record) { retur
 std::optional<InodeSummary> get_newer_summary(const InodeRecord& record) { return record.newer; }
 
 std::optional<InodeSummary> get_logged_summary(const InodeRecord& record) {
-  if (record.is_deleted || (record.has_undone_deletion && !record.present)) return std::nullopt;
+  if (std::ranges::any_of(record.deletions_by_restore_count, &LoggedDeletion::is_deleted) ||
+      (record.has_undone_deletion && !record.present))
+    return std::nullopt;
   return record.present ? record.present : record.newer ? record.newer : record.older;
 }
 

@@ -17,6 +17,7 @@
 #include "cli/bench_command.h"
 #include "cli/commands.h"
 #include "cli/log_format.h"
+#include "cli/trash_commands.h"
 
 namespace ridge {
 namespace {
@@ -93,6 +94,7 @@ int main(int argument_count, char** arguments) {
   add_listing_commands(command_line);
   add_namespace_commands(command_line);
   add_tree_commands(command_line);
+  add_trash_commands(command_line);
   add_layout_commands(command_line);
   add_mirror_commands(command_line);
   add_status_commands(command_line);

@@ -1,5 +1,6 @@
 #include "client/space_checker.h"
 
+#include "cluster/trash_space.h"
 #include "layout/pools.h"
 #include "layout/writable_space.h"
 #include "runtime/task_group.h"
@@ -19,7 +20,8 @@ Task<Status> SpaceChecker::check_space(FileLayout layout, uint64_t byte_count) {
     std::ignore = co_await with_timeout(kMapRefreshTimeout, connection_.refresh_map());
     next_refresh_time_ = get_time() + kMaxMapAge;
   }
-  const ClusterMap& map = *connection_.get_map();
+  const std::shared_ptr<const ClusterMap> map_owner = connection_.get_map();
+  const ClusterMap& map = *map_owner;
   BytesByPool available_bytes;
   for (const TargetInfo& target : map.targets) {
     if (is_target_usable(target)) available_bytes[target.pool_id][target.domain_id] += target.available_bytes;
@@ -31,6 +33,8 @@ Task<Status> SpaceChecker::check_space(FileLayout layout, uint64_t byte_count) {
     const uint64_t required_bytes = byte_count + get_redundancy_bytes(mirrors, byte_count);
     const uint64_t usable_bytes = count_placeable_bytes(available_bytes[pool_id], mirrors);
     if (usable_bytes >= required_bytes) continue;
+    // The writes purge the trash.
+    if (usable_bytes + co_await measure_trash(connection_, pool_id) >= required_bytes) continue;
     co_return make_error(
         ErrorCode::kNoSpace,
         "{} bytes need {} with their mirrors and parity, but only {} of those can be placed in pool {}",

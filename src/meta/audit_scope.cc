@@ -75,6 +75,11 @@ std::optional<AuditedOperation> describe_request(const SetAttributesRequest& req
   return operation;
 }
 
+std::optional<AuditedOperation> describe_request(const SetTrashRetentionRequest& request) {
+  return AuditedOperation{"policy set", fmt::format("--trash {}s", to_seconds(request.retention)),
+                          request.inode_id};
+}
+
 std::optional<AuditedOperation> describe_request(const CreateRequest& request) {
   if (!request.policy) return std::nullopt;
   return AuditedOperation{.action = request.type == FileType::kDirectory ? "policy set" : "mirror create",

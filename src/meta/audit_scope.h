@@ -5,6 +5,7 @@
 #include "protocol/mirror_messages.h"
 #include "protocol/namespace_messages.h"
 #include "protocol/quota_messages.h"
+#include "protocol/trash_messages.h"
 
 namespace ridge {
 
@@ -24,6 +25,7 @@ std::optional<AuditedOperation> describe_request(const DismissFailedSaveRequest&
 std::optional<AuditedOperation> describe_request(const SetAttributesRequest& request);
 std::optional<AuditedOperation> describe_request(const CreateRequest& request);
 std::optional<AuditedOperation> describe_request(const SetQuotaRequest& request);
+std::optional<AuditedOperation> describe_request(const SetTrashRetentionRequest& request);
 
 // While it exists, the transaction that stores the request's result also appends an audit record. So each
 // request has exactly one record, whether it succeeds or is refused, however often it is retried. The handler

@@ -7,6 +7,11 @@ InodeId get_parent_id(const Inode& inode) {
   return inode.links.empty() ? inode.former_directory_id : inode.links.front().directory_id;
 }
 
+Result<Inode> hide_trashed_inode(Result<Inode> inode) {
+  if (!inode || !inode->is_trashed) return inode;
+  return make_error(ErrorCode::kStaleHandle, "inode {} no longer exists", inode->id);
+}
+
 Attributes get_attributes(const Inode& inode) {
   Attributes attributes{
       .inode_id = inode.id,

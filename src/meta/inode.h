@@ -20,6 +20,19 @@ struct DirectoryState {
   // See PartitionTimes. Both stay zero until the directory is partitioned.
   uint64_t time_assignment_count = 0;
   bool has_entry_time = false;
+  Duration trash_retention{};  // For the names that are removed from it. Zero turns the trash off.
+};
+
+// A removed name that is in the trash.
+struct TrashedLink {
+  Link link;
+  WallTime deletion_time;
+};
+
+// What a file in the trash stores in one pool.
+struct TrashCharge {
+  PoolId pool_id{};
+  uint64_t stored_bytes = 0;
 };
 
 // The stored record of a file, directory, symbolic link or special file.
@@ -48,11 +61,17 @@ struct Inode {
   Generation disclosed_generation = 0;
   uint64_t modification_count = 0;  // See Attributes.
   AclEntries acl_entries;
-  std::optional<Acl> default_acl;  // Directories only.
+  std::optional<Acl> default_acl;          // Directories only.
+  std::vector<TrashedLink> trashed_links;  // Oldest first.
+  // It has no name and is not open, so only `trashed_links` keep it. For requests it no longer exists.
+  bool is_trashed = false;
+  std::vector<TrashCharge> trash_charges;  // Empty unless `is_trashed`.
 };
 
 // Returns the directory of the first name, or `former_directory_id`. The root is its own parent.
 InodeId get_parent_id(const Inode& inode);
 Attributes get_attributes(const Inode& inode);
+// Returns kStaleHandle for an inode that only the trash keeps.
+Result<Inode> hide_trashed_inode(Result<Inode> inode);
 
 }  // namespace ridge

@@ -38,7 +38,7 @@ void InodeTable::update_charge(Transaction& transaction, InodeId inode_id, const
 }
 
 Result<Inode> InodeTable::load_file(Transaction& transaction, InodeId inode_id) {
-  Result<Inode> inode = load(transaction, inode_id);
+  Result<Inode> inode = hide_trashed_inode(load(transaction, inode_id));
   if (!inode || inode->type == FileType::kRegular) return inode;
   if (inode->directory) return make_error(ErrorCode::kIsDirectory, "inode {} is a directory", inode_id);
   return make_error(ErrorCode::kInvalidArgument, "inode {} is not a regular file", inode_id);

@@ -39,7 +39,7 @@ class InodeTable {
 
   // Returns kStaleHandle if the inode does not exist on this shard.
   Result<Inode> load(Transaction& transaction, InodeId inode_id);
-  // Also returns kIsDirectory or kInvalidArgument if it is not a regular file.
+  // Also returns kIsDirectory or kInvalidArgument if it is not a regular file, and hides the trash.
   Result<Inode> load_file(Transaction& transaction, InodeId inode_id);
   void store(Transaction& transaction, const Inode& inode);
   // Saves store() a read. No inode may have had the id.

@@ -35,6 +35,10 @@ enum class KeyPrefix : uint8_t {
 };
 
 enum class ExtendedKey : uint8_t {
+  kTrashedFile = 'A',
+  kTrashEntry = 'D',
+  kTrashExpiry = 'E',
+  kTrashTotals = 'T',
   kDisplacedChunk = 'g',
   kTreeJob = 'j',
   kLockHolder = 'l',

@@ -7,6 +7,7 @@
 #include "protocol/mirror_messages.h"
 #include "protocol/namespace_messages.h"
 #include "protocol/replacement_messages.h"
+#include "protocol/trash_messages.h"
 #include "protocol/writer_resync_messages.h"
 
 namespace ridge {
@@ -84,6 +85,8 @@ RequestScheduler::RequestScheduler() {
               GetXattrRequest, ListXattrsRequest, SetXattrRequest, SetAttributesRequest, CreateRequest,
               LinkRequest, RemoveRequest, RenameRequest, PunchHoleRequest, ChangeMirrorsRequest,
               CreateStagingFileRequest, ReplaceContentsRequest>(/*is_save=*/false);
+  add_methods<ListTrashRequest, RestoreTrashRequest, PurgeTrashRequest, SetTrashRetentionRequest,
+              GetTrashRetentionRequest>(/*is_save=*/false);
   add_methods<CommitWriteRequest, CommitRedundancyRequest>(/*is_save=*/true);
   tasks_.spawn(run_turns());
 }

@@ -10,6 +10,8 @@
 #include "meta/namespace/namespace.h"
 #include "meta/request_scheduler.h"
 #include "meta/session_table.h"
+#include "meta/trash/trash_handlers.h"
+#include "meta/trash/trash_purger.h"
 
 namespace ridge {
 namespace {
@@ -47,6 +49,8 @@ class ShardService final : public LeaderService {
     service_.add_handler(this, &ShardService::handle_wait_for_invalidation);
     service_.add_handler(this, &ShardService::handle_lease_range);
     service_.add_handler(this, &ShardService::handle_release_ranges);
+    add_trash_handlers(service_, namespace_);
+    trash_purger_.add_handlers(service_);
     leaders_[shard_.get_id()] = this;
     tasks_.spawn(handle_deferred_reports());
   }
@@ -161,6 +165,7 @@ class ShardService final : public LeaderService {
   Namespace namespace_;
   TreeStepRunner step_runner_;
   TreeJobCoordinator job_coordinator_{namespace_};
+  TrashPurger trash_purger_{namespace_};
   RpcService service_;
   absl::btree_map<std::pair<SessionId, uint64_t>, DeferredReport>
       deferred_reports_;  // By session and key id.

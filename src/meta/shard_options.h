@@ -22,6 +22,8 @@ struct ShardOptions {
   // The highest rate of a metadata node's monotonic clock relative to a client's. The shard waits this share
   // of the validity period for a holder that does not answer.
   uint32_t max_clock_rate_percent = 125;
+  // The trash retention of the root directory of a new cluster.
+  Duration root_trash_retention = 24h;
 };
 
 }  // namespace ridge

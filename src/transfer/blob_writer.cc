@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "cluster/trash_space.h"
 #include "runtime/task_group.h"
 #include "transfer/target_load.h"
 
@@ -350,6 +351,7 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
                                                     BlobIdSource& blob_ids, StoreOptions options) {
   options.redundancy_bytes = divide_rounding_up(options.redundancy_bytes, units.size());
   const TimePoint deadline = get_time() + options.retry_period;
+  const PoolId pool_id = make_preference(units.front().slot, placement, options).pool_id;
   Stripe stripe{std::move(units)};
   // An attempt fails for good only if it began when no shard was freeing space.
   bool may_gain_space = true;
@@ -358,14 +360,17 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
     const Status status = co_await store_with_failover(stripe, placement, blob_ids, options);
     if (status) co_return stripe.deferral;
     const Error& error = status.error();
+    bool has_trash = false;
+    if (error.code == ErrorCode::kNoSpace) has_trash = co_await reclaim_trash(connection_, pool_id);
     if (error.code == ErrorCode::kNoSpace && options.io_class == IoClass::kResync) {
       // The shard retries after kBusy, and reports the file as unplaceable after kNoSpace.
-      if (stripe.has_busy_target || (co_await get_space_activity()).is_deleting)
+      if (stripe.has_busy_target || has_trash || (co_await get_space_activity()).is_deleting)
         co_return Error{ErrorCode::kBusy, error.message};
     }
     const bool has_no_target = error.code == ErrorCode::kRefused && options.allows_weak_placement;
     if ((!has_no_target && !is_target_failure(error.code)) || get_time() >= deadline) co_return error;
-    if (error.code != ErrorCode::kNoSpace || stripe.has_busy_target) continue;
+    may_gain_space |= has_trash;
+    if (error.code != ErrorCode::kNoSpace || stripe.has_busy_target || has_trash) continue;
     if (!may_gain_space) co_return error;
     const bool is_rebalancing =
         options.io_class == IoClass::kClient && co_await start_rebalancing(connection_);

@@ -37,9 +37,14 @@ def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable
     """Starts clusters for one test: start_cluster("--capacity", "64M", storage_count=4, meta_count=3)."""
     with contextlib.ExitStack() as stack:
 
-        def start(*options: Argument, storage_count: int = 12, meta_count: int = 1) -> Cluster:
+        def start(
+            *options: Argument, storage_count: int = 12, meta_count: int = 1, has_trash: bool = False
+        ) -> Cluster:
             cluster = stack.enter_context(manage_cluster(tmp_path_factory.mktemp("cluster")))
-            return start_nodes(cluster, storage_count, meta_count, *options)
+            start_nodes(cluster, storage_count, meta_count, *options)
+            if not has_trash:  # Many of these tests expect a deletion to free space.
+                cluster.run("policy", "set", "ridge:/", "--trash", 0)
+            return cluster
 
         yield start
 

@@ -34,8 +34,7 @@ FileEdit::FileEdit(FileState& state, Transaction& transaction, Inode& inode)
       transaction_(transaction),
       inode_(inode),
       editor_(inode.contents.layout, *this, state.map_tracker.update_map(transaction)),
-      old_counts_(inode.contents.layout.mirrors.empty() ? FileCounts()
-                                                        : count_file(inode.contents, !inode.links.empty())),
+      old_counts_(inode.contents.layout.mirrors.empty() ? FileCounts() : count_file(inode)),
       old_layout_version_(inode.contents.layout.layout_version),
       old_data_generation_(inode.contents.layout.data_generation),
       old_truncating_session_id_(inode.contents.layout.truncating_session_id) {
@@ -174,7 +173,7 @@ bool FileEdit::update_queue_and_counts(const QueueUpdate& update) {
   InodeContents& contents = inode_.contents;
   const std::optional<QueueEntry> old_entry = contents.queue_entry;
   state_.queue.set_entry(transaction_, inode_.id, contents.queue_entry, make_queue_entry(update));
-  const FileCounts counts = count_file(contents, !inode_.links.empty());
+  const FileCounts counts = count_file(inode_);
   if (old_entry && counts.stale_file_count < old_counts_.stale_file_count) {
     record_exposure(state_.queue.get_age(old_entry->pending_since));
   }

@@ -114,8 +114,8 @@ Task<Status> FileState::adopt_map(uint64_t map_epoch) {
 }
 
 std::optional<Inode> FileState::find_file(Transaction& transaction, InodeId inode_id) {
-  Result<Inode> inode = shard.get_inodes().load_file(transaction, inode_id);
-  if (!inode) return std::nullopt;
+  Result<Inode> inode = shard.get_inodes().load(transaction, inode_id);
+  if (!inode || inode->type != FileType::kRegular) return std::nullopt;
   return std::move(*inode);
 }
 

@@ -112,6 +112,16 @@ void FileStore::count_name_change(const Inode& inode) {
   if (change != FileCounts()) implementation_->state->totals.add_counts(inode.id, change);
 }
 
+void FileStore::set_trashed(Inode& inode, bool is_trashed) {
+  const bool is_regular = inode.type == FileType::kRegular;
+  const FileCounts old_counts = is_regular ? count_file(inode) : FileCounts();
+  inode.is_trashed = is_trashed;
+  if (!is_regular) return;
+  FileCounts change = count_file(inode);
+  add_file_counts(change, old_counts, -1);
+  implementation_->state->totals.add_counts(inode.id, change);
+}
+
 Status FileStore::check_upload(Transaction& transaction, const Inode& inode) {
   return implementation_->save_check_service.check_upload(transaction, inode);
 }

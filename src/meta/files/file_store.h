@@ -39,6 +39,8 @@ class FileStore {
   Status check_upload(Transaction& transaction, const Inode& inode);
   // Updates the counters. Call it as soon as the inode has got its first name or lost its last one.
   void count_name_change(const Inode& inode);
+  // Sets Inode::is_trashed of an inode of any type, and updates the counters.
+  void set_trashed(Inode& inode, bool is_trashed);
   // Call it when an inode of any type is renamed or linked, so that a wait for its tree finds it.
   void record_move(InodeId inode_id);
   // Takes over the contents of an inode that the caller erases in this transaction.

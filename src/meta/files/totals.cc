@@ -41,6 +41,13 @@ FileCounts count_file(const InodeContents& contents, bool has_name) {
           .failed_save_file_count = has_name && layout.failed_save != FailedSave::kNone};
 }
 
+FileCounts count_file(const Inode& inode) {
+  FileCounts counts = count_file(inode.contents, !inode.links.empty());
+  if (!inode.is_trashed) return counts;
+  counts.file_count = counts.logical_bytes = counts.unprotected_file_count = counts.unprotected_bytes = 0;
+  return counts;
+}
+
 FileTotals::FileTotals(Transaction& transaction)
     : record_(load_record<Record>(transaction, make_key(FileKey::kTotals)).value_or(Record())) {}
 

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "meta/files/file_keys.h"
-#include "meta/files/inode_contents.h"
+#include "meta/inode.h"
 #include "protocol/shard_admin_messages.h"
 
 namespace ridge {
@@ -13,6 +13,8 @@ namespace ridge {
 // Returns what one file adds to FileCounts, apart from its blobs. A lost file without a name only awaits its
 // last close, so it adds nothing to the health counters.
 FileCounts count_file(const InodeContents& contents, bool has_name);
+// A file in the trash counts only as work for resync and repair.
+FileCounts count_file(const Inode& inode);
 
 // The counters and sequence numbers of a shard's files. They are written once for each log entry.
 class FileTotals {

@@ -88,25 +88,8 @@ Status check_change(Namespace& services, RequestContext& context, const LinkChan
 
 void apply_change(Namespace& services, RequestContext& context, const LinkChange& change) {
   Result<Inode> inode = services.shard.get_inodes().load(context.transaction, change.inode_id);
-  if (!inode) return;
-  auto& links = inode->links;
-  const bool was_unnamed = links.empty();
-  // A renamed link keeps its position, because quotas count a file where its first link is.
-  auto* position = std::ranges::find_if(links, [&](const Link& link) { return link == change.removed_link; });
-  if (position != links.end()) position = links.erase(position);
-  if (change.added_link) links.insert(position, *change.added_link);
-  if (change.added_link && !was_unnamed) services.files.record_move(inode->id);
-  if (inode->type == FileType::kRegular && was_unnamed != links.empty())
-    services.files.count_name_change(*inode);
-  inode->change_time = context.now;
-  if (links.empty()) {
-    inode->former_directory_id = change.removed_link->directory_id;
-    inode->size_at_unlink = inode->contents.layout.size;
-    services.lifetime.release_unlinked(context.transaction, *inode);
-    return;
-  }
-  if (was_unnamed) services.lifetime.adopt_orphan(context.transaction, *inode);
-  services.shard.get_inodes().store(context.transaction, *inode);
+  if (inode && (!inode->is_trashed || change.added_link))
+    apply_link_change(services, context, *inode, change);
 }
 
 Status check_change(Namespace& services, RequestContext& context, const DirectoryCreation& creation) {
@@ -172,6 +155,12 @@ Status check_change(Namespace& services, RequestContext& context, const Director
 
 void apply_change(Namespace& services, RequestContext& context, const DirectoryRemoval& removal) {
   Inode directory = expect_value(services.shard.get_inodes().load(context.transaction, removal.directory_id));
+  if (std::optional<TrashOrder> order = removal.trash_order;
+      order && get_shard_id(directory.id) == services.shard.get_id() && !directory.links.empty()) {
+    order->retention = std::max(order->retention, directory.directory->trash_retention);
+    if (order->retention > 0s && check_metadata_space(services.shard))
+      services.lifetime.get_trash().add_entry(context, directory, directory.links.front(), *order);
+  }
   services.lifetime.release_unlinked(context.transaction, directory);
 }
 
@@ -189,6 +178,7 @@ void apply_change(Namespace& services, RequestContext& context, const DirectoryU
   directory.default_acl = update.default_acl;
   DirectoryState& state = *directory.directory;
   state.policy = update.policy;
+  state.trash_retention = update.trash_retention;
   if (std::exchange(state.time_assignment_count, update.time_assignment_count) !=
       update.time_assignment_count)
     state.has_entry_time = false;
@@ -205,6 +195,34 @@ void visit_changes(const ShardChanges& changes, Visitor visitor) {
 }
 
 }  // namespace
+
+void apply_link_change(Namespace& services, RequestContext& context, Inode& inode, const LinkChange& change) {
+  auto& links = inode.links;
+  const bool was_unnamed = links.empty();
+  // A renamed link keeps its position, because quotas count a file where its first link is.
+  auto* position = std::ranges::find_if(links, [&](const Link& link) { return link == change.removed_link; });
+  TrashTable& trash = services.lifetime.get_trash();
+  trash.release_inode(context.transaction, inode);
+  if (position != links.end()) {
+    position = links.erase(position);
+    // On a full metadata disk, a removal has to free space.
+    if (change.trash_order && check_metadata_space(services.shard))
+      trash.add_entry(context, inode, *change.removed_link, *change.trash_order);
+  }
+  if (change.added_link) links.insert(position, *change.added_link);
+  if (change.added_link && !was_unnamed) services.files.record_move(inode.id);
+  if (inode.type == FileType::kRegular && was_unnamed != links.empty())
+    services.files.count_name_change(inode);
+  inode.change_time = context.now;
+  if (links.empty()) {
+    inode.former_directory_id = change.removed_link->directory_id;
+    inode.size_at_unlink = inode.contents.layout.size;
+    services.lifetime.release_unlinked(context.transaction, inode);
+    return;
+  }
+  if (was_unnamed) services.lifetime.adopt_orphan(context.transaction, inode);
+  services.shard.get_inodes().store(context.transaction, inode);
+}
 
 Error refuse_to_wait(Shard& shard, Error error) {
   if (shard.get_intent_locks().take_wait_request()) error.code = ErrorCode::kConflict;
@@ -264,7 +282,8 @@ DirectoryUpdate get_shared_attributes(const Inode& directory) {
           directory.directory->policy,
           directory.directory->time_assignment_count,
           directory.acl_entries,
-          directory.default_acl};
+          directory.default_acl,
+          directory.directory->trash_retention};
 }
 
 }  // namespace ridge

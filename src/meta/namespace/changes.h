@@ -23,5 +23,7 @@ void recall_leases(Shard& shard, const ShardChanges& changes);
 Error refuse_to_wait(Shard& shard, Error error);
 
 DirectoryUpdate get_shared_attributes(const Inode& directory);
+// Applies `change` to `inode`, and stores or releases it.
+void apply_link_change(Namespace& services, RequestContext& context, Inode& inode, const LinkChange& change);
 
 }  // namespace ridge

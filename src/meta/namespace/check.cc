@@ -1,5 +1,5 @@
 // The namespace checks of `ridge fsck`. A page's cursor is the first key that it visits: entries come first,
-// then inodes.
+// then inodes, and then the trash.
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -49,16 +49,24 @@ class PageChecker {
     reply_.violations.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
+  void add_violations(const std::vector<std::string>& violations) {
+    std::ranges::copy(violations, std::back_inserter(reply_.violations));
+  }
+
   Task<> record_error(Task<Status> check) {
     if (const Status status = co_await check; !status) status_ = status;
   }
 
   void read_page(RequestContext& context, const std::string& cursor) {
     const std::string inode_prefix = make_key(KeyPrefix::kInode);
-    const bool has_entries = !cursor.starts_with(inode_prefix);
-    const std::string prefix = has_entries ? make_key(KeyPrefix::kEntry) : inode_prefix;
+    const std::string trash_prefix = make_key(KeyPrefix::kExtended, ExtendedKey::kTrashEntry);
+    const bool has_trash = cursor.starts_with(trash_prefix);
+    const bool has_entries = !cursor.starts_with(inode_prefix) && !has_trash;
+    const std::string prefix = has_entries ? make_key(KeyPrefix::kEntry)
+                               : has_trash ? trash_prefix
+                                           : inode_prefix;
     std::vector<std::pair<std::string, std::string>> rows;
-    reply_.next_cursor = has_entries ? inode_prefix : "";
+    reply_.next_cursor = has_entries ? inode_prefix : has_trash ? "" : trash_prefix;
     context.transaction.scan(cursor.starts_with(prefix) ? cursor : prefix, get_prefix_end(prefix),
                              [&](std::string_view key, std::string_view value) {
                                if (rows.size() == kPageSize) {
@@ -75,6 +83,8 @@ class PageChecker {
         const auto position = take_key_component<DirectoryCursor>(components);
         check_entry(context.transaction,
                     {{inode_id, std::string(components)}, decode_record<EntryRecord>(value)}, position);
+      } else if (has_trash) {
+        add_violations(services_.lifetime.get_trash().check_entry(context.transaction, value));
       } else {
         check_inode(context.transaction,
                     expect_value(services_.shard.get_inodes().load(context.transaction, inode_id)));
@@ -101,8 +111,10 @@ class PageChecker {
 
   void check_inode(Transaction& transaction, Inode inode) {
     if (get_shard_id(inode.id) == services_.shard.get_id()) {
-      ++reply_.inode_count;
-      if ((inode.links.empty() && inode.id != kRootInode) != services_.lifetime.is_orphan(inode.id)) {
+      reply_.inode_count += uint64_t{!inode.is_trashed};
+      add_violations(TrashTable::check_inode(transaction, inode));
+      if ((inode.links.empty() && inode.id != kRootInode && !inode.is_trashed) !=
+          services_.lifetime.is_orphan(inode.id)) {
         add_violation("inode {} has {} names, which contradicts the list of unlinked open files", inode.id,
                       inode.links.size());
       }

@@ -180,6 +180,7 @@ Task<Status> plan_create(Namespace& services, Plan& plan, const CreateRequest& r
                     co_await services.allocator.allocate_directory_id(request.directory_shard_id));
     Inode directory = make_requested_inode(plan.caller, request, planned.parent, planned.inode_id,
                                            get_runtime().get_wall_time());
+    directory.directory->trash_retention = inspection.trash_retention;
     planned.attributes = get_attributes(directory);
     plan.changes[get_shard_id(planned.inode_id)].directory_creations.push_back({std::move(directory)});
   } else {

@@ -39,8 +39,9 @@ InodeAllocator::InodeAllocator(Shard& shard)
         raft::get_incarnation(shard_.get_leadership().get_term()) * kMaxInodesPerSecond;
     transaction->put(key, encode(*header));
     if (shard_.get_id() == get_shard_id(kRootInode)) {
-      shard_.get_inodes().store(*transaction,
-                                make_root_directory(shard_.get_connection().get_settings().default_policy));
+      Inode root = make_root_directory(shard_.get_connection().get_settings().default_policy);
+      root.directory->trash_retention = shard_.get_options().root_trash_retention;
+      shard_.get_inodes().store(*transaction, root);
     }
   }
   RIDGE_ASSERT(header->format_version == ShardHeader::kFormatVersion,

@@ -324,7 +324,7 @@ void InodeLifetime::release_unlinked(Transaction& transaction, Inode& inode) {
   shard_.get_leases().recall_leases({inode.id, LeaseKind::kInode});
   const bool may_have_entry = may_lack_links_ && !inode.directory;
   if (!may_have_entry && (inode.type != FileType::kRegular || !may_be_open(inode.id))) {
-    erase_inode(transaction, inode);
+    retire_inode(transaction, inode);
     return;
   }
   shard_.get_inodes().store(transaction, inode);
@@ -340,6 +340,13 @@ void InodeLifetime::adopt_orphan(Transaction& transaction, Inode& inode) {
   inode.former_directory_id = {};
   transaction.erase(make_orphan_key(inode.id));
   orphan_ids_.erase(inode.id);
+}
+
+void InodeLifetime::retire_inode(Transaction& transaction, Inode& inode) {
+  if (!trash_.retain_inode(transaction, inode)) return erase_inode(transaction, inode);
+  file_locks_.erase_locks(transaction, inode.id);
+  shard_.get_inodes().store(transaction, inode);
+  if (orphan_ids_.erase(inode.id) > 0) transaction.erase(make_orphan_key(inode.id));
 }
 
 void InodeLifetime::erase_inode(Transaction& transaction, Inode& inode) {
@@ -372,7 +379,7 @@ bool InodeLifetime::reclaim_orphan(InodeId inode_id) {
   Result<Inode> inode = load_unlocked_inode(shard_, *transaction, inode_id);
   if (shard_.get_intent_locks().take_wait_request()) return false;
   Inode orphan = expect_value(std::move(inode));
-  erase_inode(*transaction, orphan);
+  retire_inode(*transaction, orphan);
   return true;
 }
 

@@ -6,6 +6,7 @@
 
 #include "meta/namespace/stored_opens.h"
 #include "meta/shard.h"
+#include "meta/trash/trash_table.h"
 #include "protocol/namespace_messages.h"
 #include "runtime/task_group.h"
 
@@ -15,6 +16,7 @@ class FileLocks;
 class FileStore;
 
 // Deletes an inode once it has no name and no session has it open. Until then it is an orphan.
+// The trash may keep it afterwards.
 //
 // An open counts until a SessionReport that is complete until a later time omits the file, so no delay can
 // end it early. A new leader deletes no regular file until each session that ever opened one has sent a
@@ -53,12 +55,16 @@ class InodeLifetime {
   bool may_be_open(InodeId inode_id) const;
   // Call it once every entry of this shard's inodes is recorded again after an override.
   void confirm_links();
+  bool may_lack_links() const { return may_lack_links_; }
+  TrashTable& get_trash() { return trash_; }
 
  private:
   // `open_time` is the latest time at which the open may take place.
   void record_open(SessionId session_id, InodeId inode_id, TimePoint open_time);
   OpenState get_open_state(SessionId session_id, InodeId inode_id) const;
   void release_opens_before(SessionId session_id, TimePoint end_time);
+  // For an inode that has no name and is not open. Erases it, unless the trash keeps it.
+  void retire_inode(Transaction& transaction, Inode& inode);
   void store_orphan(Transaction& transaction, InodeId inode_id);
   // Removes the files that are no longer open from the list of a session that has resumed.
   void update_open_files(SessionId session_id);
@@ -75,6 +81,7 @@ class InodeLifetime {
   Shard& shard_;
   FileStore& files_;
   FileLocks& file_locks_;
+  TrashTable trash_{shard_, files_, *this};
   TimePoint start_time_ = get_time();
   bool may_lack_links_ = false;  // From an override until confirm_links().
   absl::flat_hash_map<SessionId, absl::flat_hash_map<InodeId, TimePoint>> open_times_;

@@ -68,7 +68,7 @@ Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, 
 
 Result<Inode> load_unlocked_inode(Shard& shard, Transaction& transaction, InodeId inode_id) {
   RIDGE_TRY(shard.get_intent_locks().check_inode(inode_id));
-  return shard.get_inodes().load(transaction, inode_id);
+  return hide_trashed_inode(shard.get_inodes().load(transaction, inode_id));
 }
 
 Status check_open(Namespace& services, RequestContext& context, const Inode& inode, const OpenOptions& open) {
@@ -211,8 +211,9 @@ Task<Result<LeaseNameSetReply>> handle_lease_name_set(Namespace& services, const
 Task<Result<GetLinksReply>> handle_get_links(Namespace& services, const Identity& identity,
                                              GetLinksRequest request) {
   const auto get_links = [&](RequestContext& context) -> Result<GetLinksReply> {
-    RIDGE_ASSIGN(const Inode inode,
-                 load_unlocked_inode(services.shard, context.transaction, request.inode_id));
+    // After an override, an inode in the trash can have an entry on another shard.
+    RIDGE_TRY(services.shard.get_intent_locks().check_inode(request.inode_id));
+    RIDGE_ASSIGN(const Inode inode, services.shard.get_inodes().load(context.transaction, request.inode_id));
     return GetLinksReply{{inode.links.begin(), inode.links.end()}};
   };
   co_return co_await services.shard.run_read<GetLinksReply>(identity, request.header, request.inode_id,

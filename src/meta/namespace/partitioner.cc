@@ -137,7 +137,8 @@ std::vector<std::string> Partitioner::plan_partitions(Plan& plan, Inode& directo
   Inode copy = directory;
   copy.directory = DirectoryState{.policy = directory.directory->policy,
                                   .partition_count = partition_count,
-                                  .time_assignment_count = directory.directory->time_assignment_count};
+                                  .time_assignment_count = directory.directory->time_assignment_count,
+                                  .trash_retention = directory.directory->trash_retention};
   copy.links.clear();
   copy.xattr_list_size = 0;
   copy.xattr_total_size = 0;

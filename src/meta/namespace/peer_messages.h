@@ -33,13 +33,21 @@ struct EntryChange {
   EntryRecord new_entry;
 };
 
+// Puts a removed name into the trash.
+struct TrashOrder {
+  Duration retention{};
+  uint32_t user_id = 0;               // Who removed it.
+  Permissions directory_permissions;  // Of the name's directory at that time.
+};
+
 // Updates the names that an inode records. A file that loses its last name is deleted once it is not open.
 struct LinkChange {
   InodeId inode_id{};
   std::optional<Link> removed_link;
   std::optional<Link> added_link;
-  bool requires_ownership = false;     // `removed_link` is in a sticky directory of another user.
-  bool should_keep_open_file = false;  // Unused. Stored records may have it.
+  bool requires_ownership = false;        // `removed_link` is in a sticky directory of another user.
+  bool should_keep_open_file = false;     // Unused. Stored records may have it.
+  std::optional<TrashOrder> trash_order;  // For `removed_link`.
 };
 
 struct ReservedName {
@@ -60,6 +68,7 @@ struct DirectoryRemoval {
   InodeId directory_id{};
   uint32_t expected_partition_count = 0;
   bool requires_ownership = false;
+  std::optional<TrashOrder> trash_order;  // The directory's own retention applies if that is longer.
 };
 
 // The attributes that all partitions of a directory have in common.
@@ -72,6 +81,7 @@ struct DirectoryUpdate {
   uint64_t time_assignment_count = 0;
   AclEntries acl_entries;
   std::optional<Acl> default_acl;
+  Duration trash_retention{};
 
   bool operator==(const DirectoryUpdate&) const = default;
 };
@@ -144,6 +154,7 @@ struct InspectEntryReply {
   EntryRecord entry;
   Attributes directory;  // Of the name's partition.
   bool is_removal_restricted = false;
+  Duration trash_retention{};  // Of the directory.
 };
 
 // Reads a name on behalf of `caller`, who must be able to reach and search its directory. Safe to retry.

@@ -13,7 +13,8 @@ Result<InspectEntryReply> read_entry(Namespace& services, Transaction& transacti
   RequestContext context{transaction, caller, SessionId{}, WallTime{}};
   RIDGE_ASSIGN(const NameSlot slot, find_name(services, context, link.directory_id, link.name));
   return InspectEntryReply{slot.entry, get_attributes(*slot.directory),
-                           is_removal_restricted(caller, *slot.directory)};
+                           is_removal_restricted(caller, *slot.directory),
+                           slot.directory->directory->trash_retention};
 }
 
 Result<InspectEntryReply> inspect_local_entry(Namespace& services, const Caller& caller, const Link& link) {
@@ -90,9 +91,14 @@ Task<Status> plan_unlinking(Namespace& services, Plan& plan, const Link& link,
                             const InspectEntryReply& inspection) {
   const InodeId inode_id = inspection.entry.inode_id;
   if (!inspection.entry.exists()) co_return {};
+  const TrashOrder trash_order{inspection.trash_retention, plan.caller.credentials.user_id,
+                               get_permissions(inspection.directory)};
   if (!inspection.entry.is_directory()) {
     plan.changes[get_shard_id(inode_id)].link_changes.push_back(
-        {.inode_id = inode_id, .removed_link = link, .requires_ownership = inspection.is_removal_restricted});
+        {.inode_id = inode_id,
+         .removed_link = link,
+         .requires_ownership = inspection.is_removal_restricted,
+         .trash_order = trash_order.retention > 0s ? std::optional(trash_order) : std::nullopt});
     co_return {};
   }
   const Result<Attributes> directory = co_await inspect_inode(services, plan, inode_id);
@@ -106,7 +112,7 @@ Task<Status> plan_unlinking(Namespace& services, Plan& plan, const Link& link,
   }
   for (uint32_t index = 0; index < std::max(directory->partition_count, 1U); ++index) {
     plan.changes[get_partition_shard(inode_id, index, services.shard_count)].directory_removals.push_back(
-        {inode_id, directory->partition_count, inspection.is_removal_restricted});
+        {inode_id, directory->partition_count, inspection.is_removal_restricted, trash_order});
   }
   co_return {};
 }

@@ -104,8 +104,13 @@ Task<Status> plan_duplicate_removal(Namespace& services, Plan& plan, const LostL
 // Any other inode than a directory gets the entry `lost.link` as a hard link, because a discarded rename
 // cannot be distinguished from a discarded link.
 Task<Status> plan_entry_repair(Namespace& services, Plan& plan, const LostLink& lost) {
-  RIDGE_CO_ASSIGN(const Attributes inode, co_await inspect_inode(services, plan, lost.inode_id));
-  if (inode.type == FileType::kDirectory) co_return co_await plan_duplicate_removal(services, plan, lost);
+  // The override may have discarded a restore from the trash, which inspect_inode() hides.
+  const Result<Inode> stored = services.shard.get_inodes().load(
+      *BackgroundTransaction(services.shard.get_leadership()), lost.inode_id);
+  if (!stored || !stored->is_trashed) {
+    RIDGE_CO_ASSIGN(const Attributes inode, co_await inspect_inode(services, plan, lost.inode_id));
+    if (inode.type == FileType::kDirectory) co_return co_await plan_duplicate_removal(services, plan, lost);
+  }
   RIDGE_CO_ASSIGN(const InspectEntryReply inspection, co_await inspect_entry(services, plan, lost.link));
   if (inspection.entry.inode_id != lost.inode_id) co_return make_not_lost_error(lost);
   // This only keeps the entry as it is until the decision.

@@ -64,6 +64,7 @@ CounterKey get_counter_key(QuotaKey key) {
 }
 
 Charge get_charge(const Inode& inode) {
+  if (inode.is_trashed) return {};
   const FileLayout& layout = inode.contents.layout;
   const bool is_orphan = inode.links.empty();
   const uint64_t byte_count = layout.size - (is_orphan ? std::min(layout.size, inode.size_at_unlink) : 0);

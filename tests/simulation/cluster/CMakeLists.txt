@@ -186,6 +186,10 @@ ridge_add_planted_bug_test(witnesses-ignore-override "stale read after a power c
 ridge_add_planted_bug_test(target-index-omits-group "hidden loss|no convergence|target index")
 ridge_add_planted_bug_test(writer-resync-ignores-later-writes "stale read|two versions|wrong mirror")
 
+# The trash.
+ridge_add_planted_bug_test(purge-ignores-other-links "data loss in the trash")
+ridge_add_planted_bug_test(trash-restore-ignores-quota "quota overshoot by a restore")
+
 # Pools and placement groups.
 ridge_add_planted_bug_test(rebalance-divides-stripes "divided stripe after rebalancing" --placement)
 ridge_add_planted_bug_test(regrouping-not-rechecked "divided stripe in a new group" --placement)

@@ -24,6 +24,7 @@
 #include "simulation/cluster/override_check.h"
 #include "simulation/cluster/placement_check.h"
 #include "simulation/cluster/power_cut_check.h"
+#include "simulation/cluster/trash_workload.h"
 #include "simulation/cluster/upgrade_check.h"
 #include "simulation/cluster/user_redundancy_check.h"
 
@@ -93,6 +94,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
                              make_quota_workload(scenario),
                              make_owner_quota_workload(),
                              make_tree_workload(cluster),
+                             make_trash_workload(),
                              make_overlap_workload(scenario),
                              make_strided_workload(scenario)};
   std::vector<Workload*> workloads = {&files};

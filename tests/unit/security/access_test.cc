@@ -14,6 +14,7 @@
 #include "protocol/save_check_messages.h"
 #include "protocol/shard_admin_messages.h"
 #include "protocol/space_messages.h"
+#include "protocol/trash_messages.h"
 #include "protocol/tree_job_messages.h"
 #include "protocol/tree_wait_messages.h"
 #include "protocol/write_set_messages.h"
@@ -305,6 +306,12 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                StartTreeJobRequest::kMethod,
                                                PollTreeJobRequest::kMethod,
                                                GetTreeTotalsRequest::kMethod,
+                                               ListTrashRequest::kMethod,
+                                               RestoreTrashRequest::kMethod,
+                                               PurgeTrashRequest::kMethod,
+                                               SetTrashRetentionRequest::kMethod,
+                                               GetTrashRetentionRequest::kMethod,
+                                               TrimTrashRequest::kMethod,
                                                ListUnprotectedFilesRequest::kMethod,
                                                GetShardStatusRequest::kMethod,
                                                WaitForShardRequest::kMethod,

@@ -20,6 +20,7 @@
 #include "protocol/save_check_messages.h"
 #include "protocol/shard_admin_messages.h"
 #include "protocol/storage_messages.h"
+#include "protocol/trash_messages.h"
 #include "protocol/tree_job_messages.h"
 #include "protocol/tree_wait_messages.h"
 #include "simulation/cluster/random.h"
@@ -105,6 +106,12 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<StartTreeJobRequest>,
                                 &RequestFuzzer::send_to_shard<PollTreeJobRequest>,
                                 &RequestFuzzer::send_to_shard<GetTreeTotalsRequest>,
+                                &RequestFuzzer::send_to_shard<ListTrashRequest>,
+                                &RequestFuzzer::send_to_shard<RestoreTrashRequest>,
+                                &RequestFuzzer::send_to_shard<PurgeTrashRequest>,
+                                &RequestFuzzer::send_to_shard<SetTrashRetentionRequest>,
+                                &RequestFuzzer::send_to_shard<GetTrashRetentionRequest>,
+                                &RequestFuzzer::send_to_shard<TrimTrashRequest>,
                                 &RequestFuzzer::send_to_shard<ListUnprotectedFilesRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForInvalidationRequest>,
                                 &RequestFuzzer::send_to_shard<LeaseRangeRequest>,

@@ -3,6 +3,7 @@
 #include "base/simulation_hooks.h"
 #include "meta/files/file_edit.h"
 #include "meta/namespace/participant.h"
+#include "protocol/trash_messages.h"
 
 namespace ridge {
 namespace {
@@ -41,6 +42,12 @@ void mark_file(FileState& state, Transaction& transaction, InodeId inode_id) {
 void mark_orphan(FileState& state, Transaction& transaction, std::string_view suffix,
                  std::string_view /*value*/) {
   mark_file(state, transaction, take_key_component<InodeId>(suffix));
+}
+
+// A file may have been restored from the trash after the backup.
+void mark_trashed_file(FileState& state, Transaction& transaction, std::string_view /*suffix*/,
+                       std::string_view value) {
+  mark_file(state, transaction, decode_record<TrashedFile>(value).inode_id);
 }
 
 void mark_prepared_unlinks(FileState& state, Transaction& transaction, std::string_view /*suffix*/,
@@ -84,6 +91,7 @@ Task<> defer_restored_deletions(FileState& state) {
   if (state.changes.get_state().newer_blob_retention == 0s) co_return;
   co_await visit_records(state, make_key(KeyPrefix::kPreparedTransaction), mark_prepared_unlinks);
   co_await visit_records(state, make_key(KeyPrefix::kOrphan), mark_orphan);
+  co_await visit_records(state, make_key(KeyPrefix::kExtended, ExtendedKey::kTrashedFile), mark_trashed_file);
   co_await visit_records(state, make_key(FileKey::kDeletedFile), mark_deleted_file);
   co_await drain_deletion_queue(state);
 }

@@ -161,7 +161,7 @@ void ShardChecker::check_file(Transaction& transaction, const Inode& inode, Step
   if ((contents.layout.failed_save != FailedSave::kNone) !=
       transaction.get(make_key(FileKey::kFailedSave, inode.id)).has_value())
     report_violation("the index of failed saves does not match the layout of inode {}", inode.id);
-  add_file_counts(step.counts, count_file(contents, !inode.links.empty()));
+  add_file_counts(step.counts, count_file(inode));
   ++reply_.checked_file_count;
   check_file_chunks(transaction, inode, chunks, step);
 }

@@ -1,0 +1,315 @@
+#include "meta/trash/trash_handlers.h"
+
+#include "base/simulation_hooks.h"
+#include "meta/audit_scope.h"
+#include "meta/intent_locks.h"
+#include "meta/namespace/changes.h"
+#include "meta/namespace/entries.h"
+#include "meta/namespace/operations.h"
+#include "meta/namespace/planning.h"
+#include "meta/quota/quota_enforcer.h"
+#include "meta/records.h"
+
+namespace ridge {
+namespace {
+
+constexpr size_t kListPageSize = 512;
+constexpr AccessMask kListAccess = kReadAccess | kExecuteAccess;
+
+enum class TrashRight : uint8_t { kList = 0, kRestore, kPurge };
+
+// A token for kList names only the directory's inode.
+std::string issue_token(const Shard& shard, const Identity& identity, TrashRight right,
+                        const TrashEntryId& id) {
+  return shard.get_capabilities().issue_token(identity,
+                                              make_key(std::string_view("trash"), right, encode(id)));
+}
+
+bool has_access(const Caller& caller, const Permissions& permissions, AccessMask access) {
+  return is_privileged(caller) || find_denied_access(caller.credentials, permissions, access) == 0;
+}
+
+// Returns nullopt if the caller may not see the entry. `access` is what the request needs of the directory.
+std::optional<TrashListing> describe_entry(Shard& shard, const Identity& identity, RequestContext& context,
+                                           const TrashRecord& record, AccessMask access) {
+  const Caller& caller = context.caller;
+  const TrashEntryId& id = record.id;
+  const Result<Inode> inode = record.directory ? Result<Inode>(*record.directory)
+                                               : shard.get_inodes().load(context.transaction, id.inode_id);
+  if (!inode || !has_access(caller, record.order.directory_permissions, access)) return std::nullopt;
+  const uint32_t user_id = caller.credentials.user_id;
+  const bool may_purge = is_privileged(caller) || user_id == inode->user_id ||
+                         user_id == record.order.directory_permissions.user_id;
+  const bool may_restore = may_purge || user_id == record.order.user_id;
+  const bool may_list = inode->directory && has_access(caller, get_permissions(*inode), kListAccess);
+  if (!may_restore && !may_list) return std::nullopt;
+  TrashListing listing{id, inode->type, get_attributes(*inode).size, may_restore ? record.order.user_id : 0,
+                       make_trash_position(id)};
+  if (may_restore) listing.restore_token = issue_token(shard, identity, TrashRight::kRestore, id);
+  if (may_purge) listing.purge_token = issue_token(shard, identity, TrashRight::kPurge, id);
+  if (may_list)
+    listing.list_token = issue_token(shard, identity, TrashRight::kList, {.inode_id = id.inode_id});
+  return listing;
+}
+
+Status check_token(const Shard& shard, const Identity& identity, TrashRight right, const TrashEntryId& id,
+                   const std::string& token) {
+  if (token == issue_token(shard, identity, right, id)) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "permission denied: the trash entry belongs to another user");
+}
+
+Task<Status> check_listing(Namespace& services, const Identity& identity, const ListTrashRequest& request,
+                           AccessMask access) {
+  Shard& shard = services.shard;
+  if (!request.list_token.empty()) {
+    co_return check_token(shard, identity, TrashRight::kList, {.inode_id = request.directory_id},
+                          request.list_token);
+  }
+  const Caller caller = make_caller(identity, request.header.credentials);
+  if (is_privileged(caller)) co_return {};
+  RIDGE_CO_TRY(co_await shard.check_reachability(caller, request.directory_id));
+  RIDGE_CO_ASSIGN(const InodeReply directory,
+                  co_await shard.get_connection().call_shard(
+                      get_shard_id(request.directory_id), GetInodeRequest{.inode_id = request.directory_id}));
+  co_return check_access(caller, directory.attributes, access);
+}
+
+Task<Result<ListTrashRequest::Reply>> handle_list(Namespace& services, const Identity& identity,
+                                                  ListTrashRequest request) {
+  const AccessMask access = request.name.empty() ? kListAccess : kExecuteAccess;
+  RIDGE_CO_TRY(co_await check_listing(services, identity, request, access));
+  std::vector<std::string> prefixes(1);
+  if (!request.name.empty())
+    prefixes = {make_trash_position(request.name), make_trash_position(std::string_view())};
+  ListTrashRequest::Reply reply;
+  for (const std::string& prefix : prefixes) {
+    std::string position = request.first_position;
+    size_t record_count = kListPageSize;
+    const auto read_records = [&](RequestContext& context) -> Result<EmptyReply> {
+      const std::vector<TrashRecord> records = TrashTable::list_entries(
+          context.transaction, request.directory_id, prefix, position, kListPageSize);
+      for (const TrashRecord& record : records) {
+        if (auto listing = describe_entry(services.shard, identity, context, record, access))
+          reply.entries.push_back(std::move(*listing));
+      }
+      if (!records.empty()) position = make_trash_position(records.back().id) + '\0';
+      record_count = records.size();
+      return EmptyReply{};
+    };
+    // A position contains a name, so a page can end only at an entry that the caller may see.
+    for (bool is_first = true; record_count == kListPageSize; is_first = false) {
+      if (!is_first) co_await services.shard.wait_for_scan_turn();
+      RIDGE_CO_TRY(
+          co_await services.shard.run_read<EmptyReply>(identity, request.header, InodeId{}, read_records));
+      if (reply.entries.size() <= kListPageSize) continue;
+      reply.next_position = reply.entries[kListPageSize].position;
+      reply.entries.resize(kListPageSize);
+      co_return reply;
+    }
+  }
+  co_return reply;
+}
+
+Result<TrashRecord> load_entry(Transaction& transaction, const TrashEntryId& id) {
+  std::optional<TrashRecord> record = TrashTable::find_entry(transaction, id);
+  if (record) return std::move(*record);
+  return make_error(ErrorCode::kNotFound, "{} is no longer in the trash", quote_name(id.link.name));
+}
+
+// The result of planning the restore of a directory.
+struct RestoredDirectory {
+  InodeId inode_id{};
+  bool is_new = false;
+};
+
+Task<Status> plan_merge(Namespace& services, Plan& plan, const Inode& removed, const Link& link,
+                        const InspectEntryReply& inspection) {
+  const Result<Attributes> present = co_await inspect_inode(services, plan, inspection.entry.inode_id);
+  if (present.has_error_code(ErrorCode::kStaleHandle))
+    co_return Error{ErrorCode::kConflict, present.error().message};
+  RIDGE_CO_TRY(present);
+  const auto get_search_permissions = [](Permissions permissions) {
+    permissions.mode = (permissions.mode & 0111) << 2;
+    return permissions;
+  };
+  const Permissions before = get_permissions(removed);
+  const Permissions after = get_permissions(*present);
+  const bool has_same_acl = before.acl_entries == after.acl_entries;
+  if (before.user_id == after.user_id && has_same_acl && !may_add_readers(before, after) &&
+      !may_add_readers(get_search_permissions(before), get_search_permissions(after)))
+    co_return check_access(plan.caller, *present, kWriteAccess | kExecuteAccess);
+  co_return make_error(ErrorCode::kRefused,
+                       "the directory {} exists, and gives other users access than the removed one (owner "
+                       "{}:{}, mode {:04o}); rename it, or change its permissions",
+                       quote_name(link.name), removed.user_id, removed.group_id, removed.mode);
+}
+
+Task<Status> plan_restore(Namespace& services, Plan& plan, const RestoreTrashRequest& request,
+                          RestoredDirectory& restored) {
+  Shard& shard = services.shard;
+  const Link link{request.destination_id, request.id.link.name};
+  RIDGE_CO_TRY(validate_name(link.name));
+  Result<TrashRecord> record = load_entry(*BackgroundTransaction(shard.get_leadership()), request.id);
+  RIDGE_CO_TRY(record);
+  RIDGE_CO_ASSIGN(const InspectEntryReply inspection, co_await inspect_entry(services, plan, link));
+  if (record->directory && inspection.entry.is_directory()) {
+    restored = {inspection.entry.inode_id};
+    co_return co_await plan_merge(services, plan, *record->directory, link, inspection);
+  }
+  if (inspection.entry.exists()) co_return make_exists_error(link.name);
+  RIDGE_CO_TRY(check_metadata_space(shard));
+  if (!record->directory) {
+    const Result<Inode> inode =
+        shard.get_inodes().load(*BackgroundTransaction(shard.get_leadership()), request.id.inode_id);
+    RIDGE_CO_TRY(inode);
+    plan_entry_change(services, plan, link, inspection, {inode->id, inode->type});
+    co_return {};
+  }
+  // Clients and shards may remember that the old id is removed or partitioned.
+  Inode directory = std::move(*record->directory);
+  RIDGE_CO_ASSIGN(directory.id, co_await services.allocator.allocate_directory_id(shard.get_id()));
+  directory.links = {link};
+  directory.change_time = get_runtime().get_wall_time();
+  directory.directory = DirectoryState{.policy = directory.directory->policy,
+                                       .trash_retention = directory.directory->trash_retention};
+  restored = {directory.id, true};
+  plan_entry_change(services, plan, link, inspection, {directory.id, FileType::kDirectory});
+  plan.changes[shard.get_id()].directory_creations.push_back({std::move(directory)});
+  co_return {};
+}
+
+Status restore_file(Namespace& services, RequestContext& context, const TrashRecord& record,
+                    const Link& link) {
+  Shard& shard = services.shard;
+  Transaction& transaction = context.transaction;
+  RIDGE_TRY(shard.get_intent_locks().check_inode(record.id.inode_id));
+  RIDGE_ASSIGN(Inode inode, shard.get_inodes().load(transaction, record.id.inode_id));
+  if (inode.links.size() >= kMaxLinkCount) {
+    return make_error(ErrorCode::kTooManyLinks, "inode {} has the most hard links allowed, {}", inode.id,
+                      kMaxLinkCount);
+  }
+  Inode restored = inode;
+  restored.is_trashed = false;
+  restored.links.push_back(link);
+  const Charge charge = get_charge(restored);
+  if (!inode.links.empty()) {
+    RIDGE_TRY(
+        shard.get_quotas().check_growth(transaction, link.directory_id, charge.usage, {charge.directory_id}));
+  } else if (!RIDGE_IS_BUG_PLANTED("trash-restore-ignores-quota")) {
+    RIDGE_TRY(shard.get_quotas().check_inode_growth(transaction, restored, charge.usage));
+  }
+  services.lifetime.get_trash().erase_entry(transaction, record, inode);
+  apply_link_change(services, context, inode, {.inode_id = inode.id, .added_link = link});
+  services.files.record_move(inode.id);
+  return {};
+}
+
+void copy_xattrs(Transaction& transaction, InodeId source_id, InodeId destination_id) {
+  std::vector<std::pair<std::string, std::string>> attributes;
+  scan_prefix(transaction, make_key(KeyPrefix::kXattr, source_id),
+              [&](std::string_view name, std::string_view value) { attributes.emplace_back(name, value); });
+  for (auto& [name, value] : attributes)
+    transaction.put(make_key(KeyPrefix::kXattr, destination_id, name), std::move(value));
+}
+
+Task<Result<RestoreTrashRequest::Reply>> handle_restore(Namespace& services, const Identity& identity,
+                                                        RestoreTrashRequest request) {
+  RIDGE_CO_TRY(
+      check_token(services.shard, identity, TrashRight::kRestore, request.id, request.restore_token));
+  RestoredDirectory restored;
+  const auto decide = [&](RequestContext& context) -> Result<RestoreTrashRequest::Reply> {
+    RIDGE_ASSIGN(TrashRecord record, load_entry(context.transaction, request.id));
+    if (!record.directory) {
+      RIDGE_TRY(restore_file(services, context, record, {request.destination_id, request.id.link.name}));
+      return RestoreTrashRequest::Reply{request.id.inode_id};
+    }
+    if (restored.is_new) copy_xattrs(context.transaction, request.id.inode_id, restored.inode_id);
+    services.lifetime.get_trash().replace_with_alias(context.transaction, std::move(record),
+                                                     restored.inode_id);
+    return RestoreTrashRequest::Reply{restored.inode_id};
+  };
+  co_return co_await run_planned<RestoreTrashRequest::Reply>(
+      services.coordinator, identity, request.header, InodeId{},
+      [&](Plan& plan) { return plan_restore(services, plan, request, restored); }, decide);
+}
+
+Task<Result<EmptyReply>> handle_purge(Namespace& services, const Identity& identity,
+                                      PurgeTrashRequest request) {
+  RIDGE_CO_TRY(check_token(services.shard, identity, TrashRight::kPurge, request.id, request.purge_token));
+  const auto purge = [&](RequestContext& context) -> Result<EmptyReply> {
+    if (services.lifetime.may_lack_links())
+      return Error{ErrorCode::kBusy, "the names of the shard's inodes are being repaired after an override"};
+    RIDGE_ASSIGN(const TrashRecord record, load_entry(context.transaction, request.id));
+    services.lifetime.get_trash().purge_entry(context.transaction, record);
+    return EmptyReply{};
+  };
+  co_return co_await services.shard.run_mutation<EmptyReply>(identity, request.header, InodeId{}, purge);
+}
+
+Result<Inode*> load_own_directory(Shard& shard, Transaction& transaction, InodeId directory_id) {
+  if (get_shard_id(directory_id) == shard.get_id()) return load_partition(shard, transaction, directory_id);
+  return make_error(ErrorCode::kInvalidArgument, "inode {} is not on shard {}", directory_id, shard.get_id());
+}
+
+// Sets `original` to the directory that the plan rests on.
+Task<Status> plan_retention(Namespace& services, Plan& plan, const SetTrashRetentionRequest& request,
+                            Inode& original) {
+  const BackgroundTransaction transaction(services.shard.get_leadership());
+  const Result<Inode*> directory = load_own_directory(services.shard, *transaction, request.inode_id);
+  if (!directory) co_return refuse_to_wait(services.shard, directory.error());
+  original = **directory;
+  RIDGE_CO_TRY(check_owner(plan.caller, original));
+  DirectoryUpdate update = get_shared_attributes(original);
+  update.trash_retention = request.retention;
+  for (uint32_t index = 0; index < std::max(original.directory->partition_count, 1U); ++index) {
+    plan.changes[get_partition_shard(original.id, index, services.shard_count)].directory_updates.push_back(
+        update);
+  }
+  co_return {};
+}
+
+Task<Result<EmptyReply>> handle_set_retention(Namespace& services, const Identity& identity,
+                                              SetTrashRetentionRequest request) {
+  if (request.retention < 0s || request.retention > kMaxTrashRetention) {
+    co_return make_error(ErrorCode::kInvalidArgument, "a trash retention of {} h is not from 0 to {} h",
+                         request.retention / 1h, kMaxTrashRetention / 1h);
+  }
+  const AuditScope audit_scope(services.shard, identity, request);
+  Inode original;
+  const auto decide = [&](RequestContext& context) -> Result<EmptyReply> {
+    RIDGE_ASSIGN(const Inode* directory, load_partition(services.shard, context.transaction, original.id));
+    if (get_shared_attributes(*directory) != get_shared_attributes(original) ||
+        directory->directory->partition_count != original.directory->partition_count)
+      return make_error(ErrorCode::kConflict, "directory inode {} was changed concurrently", original.id);
+    RIDGE_TRY(check_exclusive_lease(services.shard, original.id));
+    return EmptyReply{};
+  };
+  co_return co_await run_planned<EmptyReply>(
+      services.coordinator, identity, request.header, request.inode_id,
+      [&](Plan& plan) { return plan_retention(services, plan, request, original); }, decide);
+}
+
+Task<Result<GetTrashRetentionRequest::Reply>> handle_get_retention(Namespace& services,
+                                                                   const Identity& identity,
+                                                                   GetTrashRetentionRequest request) {
+  using Reply = GetTrashRetentionRequest::Reply;
+  co_return co_await services.shard.run_read<Reply>(
+      identity, request.header, request.inode_id, [&](RequestContext& context) -> Result<Reply> {
+        RIDGE_ASSIGN(const Inode* directory,
+                     load_own_directory(services.shard, context.transaction, request.inode_id));
+        return Reply{directory->directory->trash_retention};
+      });
+}
+
+}  // namespace
+
+void add_trash_handlers(RpcService& service, Namespace& services) {
+  service.add_handler<ListTrashRequest>(std::bind_front(handle_list, std::ref(services)));
+  service.add_handler<RestoreTrashRequest>(std::bind_front(handle_restore, std::ref(services)));
+  service.add_handler<PurgeTrashRequest>(std::bind_front(handle_purge, std::ref(services)));
+  service.add_handler<SetTrashRetentionRequest>(std::bind_front(handle_set_retention, std::ref(services)));
+  service.add_handler<GetTrashRetentionRequest>(std::bind_front(handle_get_retention, std::ref(services)));
+}
+
+}  // namespace ridge

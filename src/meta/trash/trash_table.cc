@@ -1,0 +1,288 @@
+#include "meta/trash/trash_table.h"
+
+#include "base/simulation_hooks.h"
+#include "layout/pools.h"
+#include "meta/files/file_keys.h"
+#include "meta/namespace/operations.h"
+#include "meta/records.h"
+
+namespace ridge {
+namespace {
+
+constexpr uint64_t kPoolShareDivisor = 10;
+
+enum class TrashPositionKind : uint8_t { kName = 0, kAlias };
+
+struct TrashTotalsRecord {
+  std::vector<TrashCharge> charges;
+};
+
+uint64_t encode_time(WallTime time) { return std::max<int64_t>(time.time_since_epoch().count(), 0); }
+
+std::string make_directory_prefix(InodeId directory_id) {
+  return make_key(KeyPrefix::kExtended, ExtendedKey::kTrashEntry, directory_id);
+}
+
+std::string make_record_key(const TrashEntryId& id) {
+  return make_directory_prefix(id.link.directory_id) + make_trash_position(id);
+}
+
+std::string make_expiry_prefix() { return make_key(KeyPrefix::kExtended, ExtendedKey::kTrashExpiry); }
+
+std::string make_expiry_key(const TrashRecord& record) {
+  const TrashEntryId& id = record.id;
+  return make_key(make_expiry_prefix(), encode_time(id.deletion_time + record.order.retention),
+                  id.link.directory_id, make_trash_position(id));
+}
+
+std::string make_age_prefix(PoolId pool_id) {
+  return make_key(KeyPrefix::kExtended, ExtendedKey::kTrashedFile, pool_id);
+}
+
+std::string make_age_key(PoolId pool_id, WallTime deletion_time, InodeId inode_id) {
+  return make_key(make_age_prefix(pool_id), encode_time(deletion_time), inode_id);
+}
+
+std::string make_totals_key() { return make_key(KeyPrefix::kExtended, ExtendedKey::kTrashTotals); }
+
+TrashEntryId get_entry_id(const Inode& inode, const TrashedLink& trashed) {
+  return {trashed.link, trashed.deletion_time, inode.id};
+}
+
+void erase_record(Transaction& transaction, const TrashRecord& record) {
+  transaction.erase(make_record_key(record.id));
+  transaction.erase(make_expiry_key(record));
+}
+
+std::vector<TrashCharge> compute_charges(const FileLayout& layout) {
+  std::vector<TrashCharge> charges;
+  const uint64_t data_bytes = get_allocated_bytes(layout);
+  if (data_bytes == 0) return charges;
+  for (const Mirror& mirror : layout.mirrors) {
+    const PoolId pool_id = get_mirror_pool(layout, mirror);
+    auto charge = std::ranges::find(charges, pool_id, &TrashCharge::pool_id);
+    if (charge == charges.end()) charge = charges.insert(charge, {pool_id});
+    charge->stored_bytes += get_content_usage({&mirror, 1}, data_bytes).stored_bytes;
+  }
+  return charges;
+}
+
+}  // namespace
+
+std::string make_trash_position(std::string_view name) {
+  return make_key(name.empty() ? TrashPositionKind::kAlias : TrashPositionKind::kName, name, uint8_t{0});
+}
+
+std::string make_trash_position(const TrashEntryId& id) {
+  return make_key(make_trash_position(id.link.name), ~encode_time(id.deletion_time), id.inode_id);
+}
+
+uint64_t get_trash_limit(const ClusterMap& map, PoolId pool_id) {
+  uint64_t capacity_bytes = 0;
+  // A failed target counts, so that an outage does not empty the trash. Writers purge it if they need to.
+  for (const TargetInfo& target : map.targets) {
+    if (target.pool_id == pool_id && !target.is_declared_lost && !target.is_draining)
+      capacity_bytes += target.capacity_bytes;
+  }
+  return capacity_bytes / kPoolShareDivisor;
+}
+
+TrashTable::TrashTable(Shard& shard, FileStore& files, InodeLifetime& lifetime)
+    : shard_(shard), files_(files), lifetime_(lifetime) {
+  const auto totals =
+      load_record<TrashTotalsRecord>(*BackgroundTransaction(shard_.get_leadership()), make_totals_key());
+  if (totals) {
+    for (const auto& [pool_id, byte_count] : totals->charges) stored_bytes_[pool_id] = byte_count;
+  }
+  shard_.add_flush_hook(std::bind_front(&TrashTable::flush, this));
+}
+
+void TrashTable::flush(Transaction& transaction) {
+  if (!std::exchange(is_dirty_, false)) return;
+  TrashTotalsRecord totals;
+  for (const auto& [pool_id, byte_count] : stored_bytes_) totals.charges.push_back({pool_id, byte_count});
+  transaction.put(make_totals_key(), encode(totals));
+}
+
+void TrashTable::put_record(Transaction& transaction, const TrashRecord& record) {
+  transaction.put(make_record_key(record.id), encode(record));
+  transaction.put(make_expiry_key(record), {});
+  entry_added_.notify_all();
+}
+
+void TrashTable::add_entry(RequestContext& context, Inode& inode, const Link& link, const TrashOrder& order) {
+  TrashRecord record{{link, context.now, inode.id}, order};
+  if (inode.directory) {
+    record.directory = inode;
+    inode.xattr_list_size = 0;  // The record now owns the attributes.
+  } else {
+    if (inode.trashed_links.size() >= kMaxLinkCount) erase_entries(context.transaction, inode, 1);
+    // The entries of an inode have distinct keys, whatever the clock does.
+    if (!inode.trashed_links.empty())
+      record.id.deletion_time = std::max(context.now, inode.trashed_links.back().deletion_time + Duration(1));
+    inode.trashed_links.push_back({link, record.id.deletion_time});
+  }
+  put_record(context.transaction, record);
+}
+
+void TrashTable::erase_entries(Transaction& transaction, Inode& inode, size_t count) {
+  for (; count > 0; --count) {
+    const TrashEntryId id = get_entry_id(inode, inode.trashed_links.front());
+    erase_entry(transaction, find_entry(transaction, id).value_or(TrashRecord{id}), inode);
+  }
+}
+
+void TrashTable::erase_entry(Transaction& transaction, const TrashRecord& record, Inode& inode) {
+  release_inode(transaction, inode);
+  erase_record(transaction, record);
+  std::erase_if(inode.trashed_links,
+                [&](const TrashedLink& trashed) { return get_entry_id(inode, trashed) == record.id; });
+}
+
+void TrashTable::replace_with_alias(Transaction& transaction, TrashRecord record, InodeId directory_id) {
+  erase_record(transaction, record);
+  erase_xattrs(transaction, record.directory.value());
+  record.directory->xattr_list_size = 0;
+  record.id.link = {directory_id};
+  put_record(transaction, record);
+}
+
+bool TrashTable::retain_inode(Transaction& transaction, Inode& inode) {
+  if (inode.trashed_links.empty()) return false;
+  std::vector<TrashCharge> charges = compute_charges(inode.contents.layout);
+  // Such a file would displace all others, and then be purged itself.
+  if (std::ranges::any_of(charges, [this](const TrashCharge& charge) {
+        return charge.stored_bytes > get_trash_limit(shard_.get_map(), charge.pool_id);
+      })) {
+    erase_entries(transaction, inode, inode.trashed_links.size());
+    return false;
+  }
+  const WallTime deletion_time = inode.trashed_links.back().deletion_time;
+  for (const auto& [pool_id, byte_count] : charges) {
+    transaction.put(make_age_key(pool_id, deletion_time, inode.id),
+                    encode(TrashedFile{deletion_time, inode.id, byte_count}));
+    stored_bytes_[pool_id] += byte_count;
+    is_dirty_ = true;
+  }
+  inode.trash_charges = std::move(charges);
+  files_.set_trashed(inode, true);
+  return true;
+}
+
+void TrashTable::release_inode(Transaction& transaction, Inode& inode) {
+  if (!inode.is_trashed) return;
+  for (const auto& [pool_id, byte_count] : std::exchange(inode.trash_charges, {})) {
+    transaction.erase(make_age_key(pool_id, inode.trashed_links.back().deletion_time, inode.id));
+    stored_bytes_[pool_id] -= byte_count;
+    if (stored_bytes_[pool_id] == 0) stored_bytes_.erase(pool_id);
+    is_dirty_ = true;
+  }
+  files_.set_trashed(inode, false);
+}
+
+void TrashTable::purge_entry(Transaction& transaction, const TrashRecord& record) {
+  if (record.directory) erase_xattrs(transaction, *record.directory);
+  Result<Inode> inode = shard_.get_inodes().load(transaction, record.id.inode_id);
+  if (record.directory || !inode) return erase_record(transaction, record);
+  const bool was_trashed = inode->is_trashed;
+  erase_entry(transaction, record, *inode);
+  if (was_trashed &&
+      (RIDGE_IS_BUG_PLANTED("purge-ignores-other-links") || !retain_inode(transaction, *inode)))
+    lifetime_.erase_inode(transaction, *inode);
+  else
+    shard_.get_inodes().store_layout(transaction, *inode);
+}
+
+void TrashTable::purge_file(Transaction& transaction, PoolId pool_id, const TrashedFile& file) {
+  if (!transaction.get(make_age_key(pool_id, file.deletion_time, file.inode_id))) return;
+  RIDGE_RECORD_BRANCH("trash purged for space");
+  Inode inode = expect_value(shard_.get_inodes().load(transaction, file.inode_id));
+  erase_entries(transaction, inode, inode.trashed_links.size());
+  lifetime_.erase_inode(transaction, inode);
+}
+
+std::optional<TrashRecord> TrashTable::find_entry(Transaction& transaction, const TrashEntryId& id) {
+  return load_record<TrashRecord>(transaction, make_record_key(id));
+}
+
+std::vector<TrashRecord> TrashTable::list_entries(Transaction& transaction, InodeId directory_id,
+                                                  std::string_view prefix, std::string_view first_position,
+                                                  size_t limit) {
+  std::vector<TrashRecord> records;
+  const std::string directory_prefix = make_directory_prefix(directory_id);
+  const std::string begin_key = make_key(directory_prefix, std::max(prefix, first_position));
+  const std::string end_key = get_prefix_end(make_key(directory_prefix, prefix));
+  if (limit == 0 || begin_key >= end_key) return records;
+  transaction.scan(begin_key, end_key, [&](std::string_view /*key*/, std::string_view value) {
+    records.push_back(decode_record<TrashRecord>(value));
+    return records.size() < limit;
+  });
+  return records;
+}
+
+std::vector<TrashRecord> TrashTable::list_expiring_entries(Transaction& transaction, WallTime end_time,
+                                                           size_t limit) {
+  const std::string end_key = make_key(make_expiry_prefix(), encode_time(end_time));
+  std::vector<std::string> keys;
+  transaction.scan(make_expiry_prefix(), end_key, [&](std::string_view key, std::string_view /*value*/) {
+    keys.push_back(make_key(KeyPrefix::kExtended, ExtendedKey::kTrashEntry, key.substr(end_key.size())));
+    return keys.size() < limit;
+  });
+  std::vector<TrashRecord> records;
+  records.reserve(keys.size());
+  for (const std::string& key : keys) records.push_back(load_record<TrashRecord>(transaction, key).value());
+  return records;
+}
+
+std::vector<TrashedFile> TrashTable::list_oldest_files(Transaction& transaction, PoolId pool_id,
+                                                       size_t limit) {
+  std::vector<TrashedFile> files;
+  scan_key_suffixes(transaction, make_age_prefix(pool_id), {}, [&](auto /*suffix*/, std::string_view value) {
+    files.push_back(decode_record<TrashedFile>(value));
+    return files.size() < limit;
+  });
+  return files;
+}
+
+bool TrashTable::has_entries(Transaction& transaction) const {
+  return !stored_bytes_.empty() || !list_expiring_entries(transaction, WallTime::max(), 1).empty();
+}
+
+std::vector<std::string> TrashTable::check_inode(Transaction& transaction, const Inode& inode) {
+  std::vector<std::string> violations;
+  for (const TrashedLink& trashed : inode.trashed_links) {
+    if (find_entry(transaction, get_entry_id(inode, trashed))) continue;
+    violations.push_back(fmt::format("the trash lacks the removed name {} of inode {}",
+                                     quote_name(trashed.link.name), inode.id));
+  }
+  if (!inode.is_trashed) return violations;
+  if (!inode.links.empty() || inode.trashed_links.empty()) {
+    violations.push_back(fmt::format("inode {} is in the trash with {} names and {} removed names", inode.id,
+                                     inode.links.size(), inode.trashed_links.size()));
+    return violations;
+  }
+  for (const TrashCharge& charge : inode.trash_charges) {
+    if (!transaction.get(make_age_key(charge.pool_id, inode.trashed_links.back().deletion_time, inode.id)))
+      violations.push_back(fmt::format("the trash of pool {} lacks inode {}", charge.pool_id, inode.id));
+  }
+  return violations;
+}
+
+std::vector<std::string> TrashTable::check_entry(Transaction& transaction, std::string_view value) {
+  const auto record = decode_record<TrashRecord>(value);
+  const TrashEntryId& id = record.id;
+  std::vector<std::string> violations;
+  const auto add_violation = [&](std::string_view problem) {
+    violations.push_back(
+        fmt::format("the removed name {} of inode {} {}", quote_name(id.link.name), id.inode_id, problem));
+  };
+  if (!transaction.get(make_expiry_key(record))) add_violation("never expires");
+  if (record.directory) return violations;
+  const Result<Inode> inode = shard_.get_inodes().load(transaction, id.inode_id);
+  const auto is_entry = [&](const TrashedLink& trashed) { return get_entry_id(*inode, trashed) == id; };
+  if (!inode || std::ranges::none_of(inode->trashed_links, is_entry))
+    add_violation("is recorded only by the trash");
+  return violations;
+}
+
+}  // namespace ridge

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "meta/namespace/peer_messages.h"
+#include "meta/shard.h"
+#include "protocol/trash_messages.h"
+
+namespace ridge {
+
+class FileStore;
+class InodeLifetime;
+
+// The stored value of a removed name.
+struct TrashRecord {
+  TrashEntryId id;
+  TrashOrder order;
+  std::optional<Inode> directory;  // The removed directory. Its extended attributes keep their keys.
+};
+
+// Returns the part of an entry's key that follows its directory.
+std::string make_trash_position(const TrashEntryId& id);
+// Returns a position below those of all entries with `name`. An empty one stands for the aliases.
+std::string make_trash_position(std::string_view name);
+// Returns the bytes that the trash of all shards may store in the pool.
+uint64_t get_trash_limit(const ClusterMap& map, PoolId pool_id);
+
+// The removed names of one shard's inodes, indexed by directory and by expiry, and the files that only the
+// trash keeps, indexed by pool and age. Only the byte count of each pool is in memory.
+//
+// A method that takes an Inode changes it, and the caller stores or erases it.
+class TrashTable {
+ public:
+  // The arguments outlive it. Construct it outside any transaction.
+  TrashTable(Shard& shard, FileStore& files, InodeLifetime& lifetime);
+
+  // `inode` has lost the name `link`, or is a directory that is being erased.
+  void add_entry(RequestContext& context, Inode& inode, const Link& link, const TrashOrder& order);
+  // Removes the entry and keeps the inode.
+  void erase_entry(Transaction& transaction, const TrashRecord& record, Inode& inode);
+  // Replaces the entry of a removed directory with an alias in `directory_id`.
+  void replace_with_alias(Transaction& transaction, TrashRecord record, InodeId directory_id);
+  // For an inode without a name that is no longer open. Returns false if the caller must erase it.
+  bool retain_inode(Transaction& transaction, Inode& inode);
+  // Ends Inode::is_trashed, if it is set.
+  void release_inode(Transaction& transaction, Inode& inode);
+
+  // Removes the entry, and erases the inode if nothing else keeps it.
+  void purge_entry(Transaction& transaction, const TrashRecord& record);
+  // Does nothing if the file has left the trash since list_oldest_files() returned it.
+  void purge_file(Transaction& transaction, PoolId pool_id, const TrashedFile& file);
+
+  static std::optional<TrashRecord> find_entry(Transaction& transaction, const TrashEntryId& id);
+  // Returns up to `limit` entries with a position from `first_position` on that begins with `prefix`.
+  static std::vector<TrashRecord> list_entries(Transaction& transaction, InodeId directory_id,
+                                               std::string_view prefix, std::string_view first_position,
+                                               size_t limit);
+  // Returns up to `limit` of the entries that expire before `end_time`, earliest first.
+  static std::vector<TrashRecord> list_expiring_entries(Transaction& transaction, WallTime end_time,
+                                                        size_t limit);
+  static std::vector<TrashedFile> list_oldest_files(Transaction& transaction, PoolId pool_id, size_t limit);
+  // These return the violations for `ridge fsck`. The second takes a row of ExtendedKey::kTrashEntry.
+  static std::vector<std::string> check_inode(Transaction& transaction, const Inode& inode);
+  std::vector<std::string> check_entry(Transaction& transaction, std::string_view value);
+
+  const absl::btree_map<PoolId, uint64_t>& get_stored_bytes() const { return stored_bytes_; }
+  bool has_entries(Transaction& transaction) const;
+  // Each new entry notifies it.
+  Condition& get_entry_condition() { return entry_added_; }
+
+ private:
+  void put_record(Transaction& transaction, const TrashRecord& record);
+  void erase_entries(Transaction& transaction, Inode& inode, size_t count);
+  void flush(Transaction& transaction);
+
+  Shard& shard_;
+  FileStore& files_;
+  InodeLifetime& lifetime_;
+  absl::btree_map<PoolId, uint64_t> stored_bytes_;  // Has no zeros.
+  bool is_dirty_ = false;
+  Condition entry_added_;
+};
+
+}  // namespace ridge

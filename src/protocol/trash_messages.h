@@ -1,0 +1,140 @@
+#pragma once
+
+// Requests about the trash (docs/trash.md). An entry is on the shard of its inode.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/namespace_types.h"
+#include "protocol/session_messages.h"
+
+namespace ridge {
+
+inline constexpr Duration kMaxTrashRetention = 10 * 365 * 24h;
+// The shard that keeps the trash of all shards within its share of each pool.
+inline constexpr ShardId kTrashLimitShard{1};
+
+// Identifies one removed name. An empty `link.name` stands for an alias: `link.directory_id` is the restored
+// form of the removed directory `inode_id`, whose remaining entries belong to it.
+struct TrashEntryId {
+  Link link;
+  WallTime deletion_time;
+  InodeId inode_id{};
+
+  bool is_alias() const { return link.name.empty(); }
+  bool operator==(const TrashEntryId&) const = default;
+};
+
+// The tokens prove that the caller has reached the entry by a path. They are valid only for the same key.
+struct TrashListing {
+  TrashEntryId id;
+  FileType type = FileType::kRegular;
+  uint64_t size = 0;
+  uint32_t deleting_user_id = 0;
+  std::string position;       // Entries are ordered by name and then newest first. Aliases come last.
+  std::string restore_token;  // Empty for a directory that only leads to entries of the caller.
+  std::string purge_token;    // Empty unless the caller may purge it.
+  std::string list_token;     // Empty unless it is a directory that the caller could list.
+};
+
+// A read. It returns this shard's entries of one directory that the caller may see.
+struct ListTrashRequest {
+  static constexpr MethodId kMethod = 551;
+  static constexpr Role kMinimumRole = Role::kUser;
+  struct Reply {
+    std::vector<TrashListing> entries;
+    std::string next_position;  // Empty after the last page.
+  };
+
+  RequestHeader header;
+  InodeId directory_id{};
+  std::string list_token;  // Of a removed directory.
+  std::string name;        // If it is not empty, only the entries with this name, and aliases.
+  std::string first_position;
+};
+
+// A mutation that gives the entry its name in `destination_id`. A directory gets a new inode id, or is merged
+// into a directory that has its name. Errors: kNotFound, kAlreadyExists, kQuotaExceeded, and kRefused if a
+// merge would add readers.
+struct RestoreTrashRequest {
+  static constexpr MethodId kMethod = 552;
+  static constexpr Role kMinimumRole = Role::kUser;
+  struct Reply {
+    InodeId inode_id{};
+  };
+
+  RequestHeader header;
+  TrashEntryId id;
+  std::string restore_token;
+  InodeId destination_id{};
+};
+
+// A mutation that deletes the entry.
+struct PurgeTrashRequest {
+  static constexpr MethodId kMethod = 553;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
+  TrashEntryId id;
+  std::string purge_token;
+};
+
+// A mutation by the directory's owner. New subdirectories inherit the value. Zero turns the trash off.
+struct SetTrashRetentionRequest {
+  static constexpr MethodId kMethod = 554;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
+  InodeId inode_id{};
+  Duration retention{};
+};
+
+// A read.
+struct GetTrashRetentionRequest {
+  static constexpr MethodId kMethod = 555;
+  static constexpr Role kMinimumRole = Role::kUser;
+  struct Reply {
+    Duration retention{};
+  };
+
+  RequestHeader header;
+  InodeId inode_id{};
+};
+
+// To kTrashLimitShard. Purges the pool's oldest files while the trash is above its limit. With `needs_space`
+// it purges some more, if a target of the pool is nearly full. Safe to retry.
+struct TrimTrashRequest {
+  static constexpr MethodId kMethod = 556;
+  static constexpr Role kMinimumRole = Role::kUser;
+  struct Reply {
+    uint64_t stored_bytes = 0;  // Of the pool's trash, including what this request has purged.
+  };
+
+  PoolId pool_id{};
+  bool needs_space = false;
+};
+
+struct TrashedFile {
+  WallTime deletion_time;
+  InodeId inode_id{};
+  uint64_t stored_bytes = 0;
+};
+
+// Purges `purged_files`, and then describes the shard's trash in the pool. Safe to retry.
+struct SurveyTrashRequest {
+  static constexpr MethodId kMethod = 557;
+  static constexpr Role kMinimumRole = Role::kServer;
+  static constexpr size_t kMaxFileCount = 256;
+  struct Reply {
+    uint64_t stored_bytes = 0;
+    std::vector<TrashedFile> oldest_files;  // Oldest first, and at most kMaxFileCount.
+  };
+
+  PoolId pool_id{};
+  std::vector<TrashedFile> purged_files;
+};
+
+}  // namespace ridge
