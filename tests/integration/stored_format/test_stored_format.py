@@ -81,6 +81,15 @@ def test_quota_is_unchanged(cluster: Cluster) -> None:
     assert quota["file_count"] == 50
 
 
+@pytest.mark.parametrize("cluster", ["0.5.0"], indirect=True)
+def test_owner_quota_limit_and_trash_are_unchanged(cluster: Cluster) -> None:
+    [quota] = cluster.run_json("quota", "get", "--user", 1001)
+    assert (quota["file_count"], quota["file_limit"]) == (1, 10)
+    assert [limit["user_id"] for limit in cluster.run_json("limit", "list")] == [1002]
+    cluster.run("trash", "restore", "ridge:/removed")
+    assert cluster.read_file("/removed/file") == b"trashed\n" * 375
+
+
 @pytest.mark.parametrize("cluster", ["0.3.0-incomplete-mirror"], indirect=True)
 def test_incomplete_mirror_is_repaired(cluster: Cluster) -> None:
     for mirror_id in (1, 2):
