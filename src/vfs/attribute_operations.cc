@@ -334,6 +334,12 @@ Task<Status> handle_get_acl(Request& request, InodeId inode_id, std::string name
     co_return {};
   } else {
     RIDGE_CO_ASSIGN(const Attributes attributes, co_await fetch_saved_attributes(request, inode_id));
+    context.directory_nodes.record_attributes(request.get_node_id(), attributes,
+                                              request.get_directory_record_count());
+    if (!request.has_replied())
+      RIDGE_CO_TRY(co_await context.walks.check_fetched_acl(request.get_thread_id(), attributes));
+    // The kernel caches the ACL for the checks of other threads too.
+    co_await context.walks.wait_for_checks(request.get_node_id());
     acl = find_acl(get_permissions(attributes), name);
   }
   if (!acl) co_return Error{ErrorCode::kNoAttribute, "the inode has no such ACL"};

@@ -81,6 +81,38 @@ Task<Status> reply_with_entry(Request& request, const std::string& name, Result<
   co_return {};
 }
 
+// Checks neither the assumed path nor the caller's permission.
+Task<Result<InodeReply>> look_up_prechecked(const Request& request, const Link& link) {
+  Credentials credentials = request.get_user_credentials();
+  credentials.is_prechecked = true;
+  RIDGE_CO_ASSIGN(InodeReply entry,
+                  co_await request.get_namespace().lookup_entry(credentials, link.directory_id, link.name));
+  if (!entry.is_remote) co_return entry;
+  co_return co_await request.get_namespace().get_inode(credentials, entry.attributes.inode_id);
+}
+
+// Passes a shard's `reply` to the WalkTracker, and returns the reply for the kernel. Any error would make the
+// kernel invalidate its entry of the name, and detach the mounts on it.
+Task<Result<InodeReply>> finish_lookup(Request& request, const Link& link, Result<InodeReply> reply) {
+  MountContext& context = request.get_context();
+  const WalkTracker::Thread thread{request.get_thread_id(), request.get_node_id()};
+  const bool may_have_entry = context.directory_nodes.may_have_entry({thread.node_id, link.name});
+  if (may_have_entry && reply.has_error_code(ErrorCode::kPermissionDenied) && !request.has_replied()) {
+    // The permission was revoked after the getattr of the same call.
+    const Attributes* directory = context.directory_nodes.find_attributes(thread.node_id);
+    if (directory != nullptr && has_permission(request.get_user_credentials(), *directory, kExecuteAccess)) {
+      if (Result<InodeReply> entry = co_await look_up_prechecked(request, link)) reply = std::move(entry);
+    }
+  }
+  if (request.has_replied()) co_return reply;
+  context.walks.finish_lookup(thread, link.name, reply);
+  if (!may_have_entry || !reply.has_error_code(ErrorCode::kStalePath)) co_return reply;
+  Result<InodeReply> entry = co_await look_up_prechecked(request, link);
+  if (!entry || request.has_replied() || !context.walks.defer_refusal(thread, link.name, entry->attributes))
+    co_return reply;
+  co_return entry;
+}
+
 // An override can discard an inode and keep its name. The kernel removes only a name that it can look up, so
 // the lookup gets placeholder attributes. They expire at once, and each request on the inode still fails.
 Task<Result<InodeReply>> look_up_dangling_entry(const Request& request, const Link& link) {
@@ -118,8 +150,7 @@ Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry) {
         release_file_later(request.get_namespace(), reply->attributes.inode_id));
   }
   if (reply.has_error_code(ErrorCode::kStaleHandle)) reply = co_await look_up_dangling_entry(request, link);
-  if (!request.has_replied())
-    context.walks.finish_lookup({request.get_thread_id(), request.get_node_id()}, link.name, reply);
+  reply = co_await finish_lookup(request, link, std::move(reply));
   Status status =
       co_await context.rename_races.check_lookup(request.get_thread_id(), link, reply, leased_names);
   if (status && is_directory && context.directory_nodes.uses_aliases()) {
@@ -233,8 +264,7 @@ Task<Status> handle_lookup(Request& request, Link link) {
       reply = co_await request.get_namespace().get_inode(credentials, inode_id);
     }
   }
-  if (!request.has_replied())
-    context.walks.finish_lookup({request.get_thread_id(), request.get_node_id()}, link.name, reply);
+  reply = co_await finish_lookup(request, link, std::move(reply));
   RIDGE_CO_TRY(
       co_await context.rename_races.check_lookup(request.get_thread_id(), link, reply, leased_names));
   if (reply && reply->attributes.type == FileType::kDirectory &&
@@ -248,6 +278,8 @@ Task<Status> handle_lookup(Request& request, Link link) {
 
 Task<Status> handle_readlink(Request& request, InodeId inode_id) {
   request.mark_as_repeatable();
+  if (!request.has_replied())
+    RIDGE_CO_TRY(co_await request.get_context().walks.take_refusal(request.get_thread_id()));
   if (request.get_namespace().get_leases().is_enabled())
     request.get_context().permission_checks.record_readlink(request.get_thread_id());
   if (const std::string* target = request.get_context().symlink_targets.find(inode_id)) {

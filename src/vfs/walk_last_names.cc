@@ -23,11 +23,6 @@ bool is_same_program(uint64_t first_address, uint64_t second_address) {
 // No shard has such an id. An unlink names its file only by the name.
 InodeId get_placeholder_id(pid_t thread_id) { return InodeId{UINT64_MAX - static_cast<uint64_t>(thread_id)}; }
 
-bool is_same_step(const PathStep& first, const PathStep& second) {
-  return first.directory_id == second.directory_id && first.name == second.name &&
-         first.permissions == second.permissions;
-}
-
 }  // namespace
 
 bool WalkTracker::is_last_name(const Walk& walk, const NodeLink& link) {
@@ -52,7 +47,7 @@ void WalkTracker::begin_source_lookup(Walk& walk, LookupPlan& plan) {
   const bool has_new_path = walk.stage == Stage::kSearched && walk.is_on_new_path && walk.is_at_last_name();
   const RenameSource source = *std::exchange(walk.source, std::nullopt);
   if (!walk.needs_validation) walk.steps.clear();
-  if (!std::ranges::equal(source.assumed_path, walk.steps, is_same_step))
+  if (!has_same_steps(source.assumed_path, walk.steps))
     walk.steps.insert(walk.steps.end(), source.assumed_path.begin(), source.assumed_path.end());
   walk.needs_validation = !walk.steps.empty();
   walk.source_node_id = source.link.parent_id;

@@ -84,8 +84,8 @@ WalkTracker::GetattrResult WalkTracker::repeat_attributes(Walk& walk, NodeId nod
       (walk.stage == Stage::kFinished || get_permissions(*directory) == get_permissions(walk.directory)))
     return directory;
   walk.stage = Stage::kUnknown;
-  if (!std::exchange(walk.needs_validation, false)) return std::optional<Attributes>();
-  return Error{ErrorCode::kStalePath, "a directory of the path has changed during the walk"};
+  if (!walk.needs_validation) return std::optional<Attributes>();
+  return refuse_walk(walk);
 }
 
 void WalkTracker::add_step(Walk& walk, NodeId node_id, const Attributes& directory, std::string name) {
@@ -103,6 +103,7 @@ void WalkTracker::add_step(Walk& walk, NodeId node_id, const Attributes& directo
 std::optional<Attributes> WalkTracker::begin_path(Walk& walk, NodeId node_id, InodeId inode_id) {
   walk.stage = Stage::kUnknown;
   walk.name_index = 0;
+  walk.start_node_id = node_id;
   walk.steps.clear();
   walk.needs_validation = false;
   const PathCall::Path& path = walk.get_path();
@@ -162,6 +163,15 @@ WalkTracker::GetattrResult WalkTracker::continue_call(ThreadState& state, NodeId
 Task<WalkTracker::GetattrResult> WalkTracker::handle_getattr(Thread thread, InodeId inode_id,
                                                              CredentialsReader read_credentials) {
   if (client_.get_namespace().get_leases().is_enabled()) co_return std::optional<Attributes>();
+  RIDGE_CO_TRY(co_await take_refusal(thread.id));
+  RIDGE_CO_ASSIGN(std::optional<Attributes> attributes,
+                  co_await follow_getattr(thread, inode_id, read_credentials));
+  if (!attributes || !needs_early_validation(get_state(thread.id).walk)) co_return attributes;
+  co_return co_await validate_steps(thread, std::move(read_credentials));
+}
+
+Task<WalkTracker::GetattrResult> WalkTracker::follow_getattr(Thread thread, InodeId inode_id,
+                                                             CredentialsReader read_credentials) {
   if (ThreadState* state = find_state(thread.id)) {
     const bool is_expected = is_getattr_expected(state->walk, thread.node_id);
     // No call ends between the lookup of a directory and its getattr.
@@ -212,6 +222,7 @@ WalkTracker::LookupPlan WalkTracker::begin_lookup(Thread thread, const Link& lin
   ThreadState* state = find_state(thread.id);
   if (state == nullptr) return {};
   Walk& walk = state->walk;
+  walk.has_deferred_refusal = false;
   // The kernel repeats a lookup that has invalidated a cached name.
   if (walk.stage == Stage::kEntered && walk.parent_node_id == thread.node_id &&
       walk.steps.back().name == link.name) {
@@ -299,6 +310,7 @@ Task<> WalkTracker::wait_for_checks(NodeId node_id) {
 
 void WalkTracker::exclude_retry(pid_t thread_id) {
   ThreadState& state = get_state(thread_id);
+  state.walk.has_deferred_refusal = false;
   if (state.next_exclusion == Exclusion::kNone) state.next_exclusion = Exclusion::kRetry;
 }
 

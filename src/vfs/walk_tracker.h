@@ -19,7 +19,8 @@ namespace ridge {
 // For each directory the kernel sends a getattr, which checks the search permission, and then the lookup of
 // the next name. The first request that goes to a shard carries the directories before it. That is the lookup
 // of the last name, or the change that follows it. If a directory is outdated, the kernel gets ESTALE and
-// repeats the call, which then uses no memory.
+// repeats the call, which then uses no memory. The lookup of a name that the kernel has cached must not get
+// that error (journal/bugs/refused-path-invalidated-entries.md).
 class WalkTracker {
  public:
   // The sender of a request.
@@ -62,6 +63,15 @@ class WalkTracker {
   // Call it for each lookup, and finish_lookup() with the result of a shard, which it may replace.
   LookupPlan begin_lookup(Thread thread, const Link& link);
   void finish_lookup(Thread thread, std::string_view name, Result<InodeReply>& reply);
+  // Any error of a lookup makes the kernel invalidate its entry, and detach the mounts on it. So after
+  // finish_lookup() with kStalePath, call this with the present inode of the name. If it returns true, reply
+  // with that inode. The call's next request then gets the error.
+  bool defer_refusal(Thread thread, std::string_view name, const Attributes& attributes);
+  // Call it for each readlink. Returns the deferred error.
+  Task<Status> take_refusal(pid_t thread_id);
+  // Call it with the attributes that a shard has returned for an ACL. Returns kStalePath if the kernel must
+  // not check that ACL, because it has reached the directory from memory.
+  Task<Status> check_fetched_acl(pid_t thread_id, Attributes attributes);
   // Call it before each reply that names a directory as `node_id`.
   void enter_directory(pid_t thread_id, NodeId node_id, const Attributes& attributes);
   // Call it with the attributes in the reply to the lookup of anything else.
@@ -113,12 +123,15 @@ class WalkTracker {
     bool is_on_new_path = false;
     size_t name_index = 0;
     uint32_t dot_count = 0;  // Of the getattr requests for "." that precede the next lookup.
+    NodeId start_node_id = 0;
     NodeId parent_node_id = 0;
     NodeId node_id = 0;
     Attributes directory;
     TimePoint step_time;
     std::vector<PathStep> steps;
     bool needs_validation = false;  // A reply came from memory, and no shard has confirmed `steps` since.
+    bool has_deferred_refusal = false;
+    std::vector<PathStep> validated_steps;  // By validate_steps().
 
     std::optional<RenameSource> source;  // Until its lookup.
     NodeId source_node_id = 0;           // From its lookup on.
@@ -158,11 +171,21 @@ class WalkTracker {
   static void add_step(Walk& walk, NodeId node_id, const Attributes& directory, std::string name);
   static bool is_getattr_expected(const Walk& walk, NodeId node_id);
   std::optional<Attributes> use_attributes(const Walk& walk, size_t name_index, NodeId node_id) const;
+  Task<GetattrResult> follow_getattr(Thread thread, InodeId inode_id, CredentialsReader read_credentials);
   GetattrResult repeat_attributes(Walk& walk, NodeId node_id) const;
   GetattrResult continue_call(ThreadState& state, NodeId node_id, InodeId inode_id);
   Task<GetattrResult> begin_call(Thread thread, InodeId inode_id, CredentialsReader read_credentials);
   std::optional<Attributes> begin_path(Walk& walk, NodeId node_id, InodeId inode_id);
   std::optional<Attributes> find_next_directory(const Walk& walk, const Link& link) const;
+
+  // walk_refusals.cc
+  static bool has_same_steps(const std::vector<PathStep>& first, const std::vector<PathStep>& second);
+  static Error refuse_walk(Walk& walk);
+  static bool is_request_certain(const Walk& walk, FileType type);
+  bool may_have_target_entry(const Walk& walk) const;
+  bool needs_early_validation(const Walk& walk) const;
+  Task<GetattrResult> validate_steps(Thread thread, CredentialsReader read_credentials);
+  Task<Status> refuse_same_call(pid_t thread_id);
 
   // walk_last_names.cc
   static void evaluate_create(ThreadState& state);

@@ -200,6 +200,7 @@ ridge_add_planted_bug_test(writes-overflow-pool "overflow of a full pool" --plac
 # Past bugs of the mount.
 ridge_add_planted_bug_test(cached-directory-not-validated "stale path" --mounts)
 ridge_add_planted_bug_test(change-omits-assumed-path "stale path" --mounts)
+ridge_add_planted_bug_test(deferred-refusal-dropped "stale path" --mounts)
 ridge_add_planted_bug_test(new-mode-overtakes-cached-walk "stale path" --mounts)
 ridge_add_planted_bug_test(rename-source-not-validated "stale path" --mounts)
 ridge_add_planted_bug_test(directory-permissions-not-refreshed "stale mode" --mounts)

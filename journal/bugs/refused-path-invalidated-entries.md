@@ -1,0 +1,34 @@
+# A refused path made the kernel invalidate valid entries
+
+Found by a tester, on the default mount without a fault.
+
+**Symptom.** After another client's `chmod` of an ancestor, one `stat` of an unchanged name detached the mounts on it in other mount namespaces. A container then read
+and wrote the covered files. An open file became `(deleted)`, and `getcwd` gave ENOENT.
+
+**Cause.** The first lookup that went to a shard carried the assumed path, and a refusal became its ESTALE. `fuse_dentry_revalidate()` takes any error except EINTR and
+ENOMEM to mean that the entry is invalid. An error from a getattr or a readlink has no such effect.
+
+| Option | Verdict |
+| --- | --- |
+| Validate at the getattr of the last directory, always | A second round trip for each `stat` and `open` of a cached name |
+| Send the lookup at that getattr, and keep its reply | One round trip, but the reply is older than the kernel's request, and can displace a newer size or entry |
+| After a refusal, walk the path in the mount | It leaves no way to fail the call if the caller is now denied |
+| Reply with the name's inode, and fail the call's next request (built) | It costs nothing unless the path is refused. It needs a request that is certain to follow |
+| Validate at the getattr if no request is certain (built) | One more round trip for a name that the kernel may have, in `mkdir`, `O_EXCL`, `O_PATH`, `chmod` and the like, and some renames |
+
+The costs are counted from the code. `test_mount_single_requests.py` is unchanged, and shows that its calls still send one request.
+
+Two related cases were found by reading, and have no test of their own:
+
+- A lookup got EACCES from the shard if a `chmod` came between the kernel's check and the lookup. It now takes effect at the check.
+- `lookup_open()` continues with its lookup after ESTALE from the check of the directory. That lookup had lost the assumed path, and now carries it.
+
+**The ACL of a former directory.** For a second after an ACL's change, the mount fetches it for each check. The kernel then judged a directory that it had reached from memory
+by its present ACL, and gave EACCES for a path that led elsewhere. The getxattr now gets ESTALE if the permissions differ from the walk's. Answering it from memory would be wrong,
+because the kernel caches the ACL for other threads.
+
+**Remaining.** These lookups still get an error, and so invalidate a valid entry:
+
+- One that fails in an outage, or that the shard refuses to a `user` key.
+- One with a refused path, if the call would fail by the name's type: `O_NOFOLLOW` on a symbolic link, or `open` of a device.
+- One with a refused path, if another thread has first used the name since the getattr of its directory.
