@@ -68,6 +68,8 @@ Task<Status> check_listing(Namespace& services, const Identity& identity, const 
   }
   const Caller caller = make_caller(identity, request.header.credentials);
   if (is_privileged(caller)) co_return {};
+  if (get_shard_id(request.directory_id) == kRootShard)
+    co_return make_error(ErrorCode::kInvalidArgument, "directory_id {} is invalid", request.directory_id);
   RIDGE_CO_TRY(co_await shard.check_reachability(caller, request.directory_id));
   RIDGE_CO_ASSIGN(const InodeReply directory,
                   co_await shard.get_connection().call_shard(

@@ -355,7 +355,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
           .insert(method);
     }
   }
-  EXPECT_EQ(reached_methods, expected_methods);
+  EXPECT_THAT(reached_methods, testing::ContainerEq(expected_methods));
   EXPECT_THAT(refused_methods,
               testing::IsSupersetOf({DeleteBlobsRequest::kMethod, ListBlobsRequest::kMethod,
                                      ResyncChunkRequest::kMethod, RegisterTargetsRequest::kMethod,
