@@ -5,6 +5,7 @@ import ctypes
 import mmap
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -55,6 +56,17 @@ def test_paused_mount_does_not_serve_old_mapped_pages(shared_cluster, directorie
             assert set(list_cached_pages(mapping)) <= set(dirty_pages)
     expected = b"".join(b"s" if index in dirty_pages else b"n" for index in range(PAGE_COUNT))
     assert (directories[0] / "file").read_bytes()[::mmap.PAGESIZE] == expected
+
+
+def test_repeated_truncation_waits_for_a_paused_mount(shared_cluster, directories, mount_point):
+    process = mount_in_foreground(shared_cluster, mount_point)
+    with (map_cached_file(directories[0], mount_point, mmap.MAP_PRIVATE) as mapping,
+          ThreadPoolExecutor(1) as pool, pause_processes(process.pid)):
+        first_truncation = pool.submit(os.truncate, directories[0] / "file", 0)
+        wait_until(lambda: (directories[1] / "file").stat().st_size == 0, "the truncation is committed")
+        os.truncate(directories[1] / "file", 0)
+        assert list_cached_pages(mapping) == []
+        first_truncation.result()
 
 
 @pytest.mark.parametrize("is_killed", [False, True])

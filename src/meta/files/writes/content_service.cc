@@ -97,6 +97,13 @@ WallTime select_write_time(Shard& shard, const RequestContext& context, const Co
   return has_other_reader ? std::max(write_time, context.now) : write_time;
 }
 
+// A truncation or a hole changes nothing if another request has just made the same change. Its reply must
+// still wait until no mount has the earlier bytes.
+void join_pending_recall(LeaseTable& leases, InodeId inode_id) {
+  if (leases.is_invalidation_pending(inode_id, SessionId{}))
+    leases.recall_content_leases(inode_id, ContentChange::kBytes);
+}
+
 }  // namespace
 
 void ContentService::add_handlers(RpcService& service, InodeCreator& inode_creator) {
@@ -243,6 +250,7 @@ Status ContentService::truncate_file(Transaction& transaction, Inode& inode, uin
   LayoutEditor& editor = edit.get_editor();
   const FileLayout& layout = inode.contents.layout;
   RIDGE_TRY(run_truncation(editor, layout, truncating_session_id, [&] { return editor.truncate(size); }));
+  join_pending_recall(state_.shard.get_leases(), inode.id);
   edit.finish();
   return {};
 }
@@ -369,6 +377,7 @@ Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& ide
     RIDGE_TRY(check_writable(inode));
     FileEdit edit(state_, context.transaction, inode);
     RIDGE_TRY(edit.get_editor().punch_hole(request.range));
+    join_pending_recall(state_.shard.get_leases(), inode.id);
     edit.finish(get_write_queue_update(inode));
     record_content_change(context.caller, context.now, inode);
     state_.shard.get_inodes().store(context.transaction, inode);
