@@ -417,8 +417,11 @@ SIMULATION_TEST_F(SoleMetadataNode, LaterVersionOfAPageWins) {
 
 SIMULATION_TEST_F(SoleMetadataNode, DiffFailsIfNoVersionOfAPageIsLater) {
   co_await restore_with_two_versions(0s);
+  // Nothing orders the two versions, so the restore may have read either. The planted one also deletes /0.
+  const std::string error = describe_error(ErrorCode::kDataUnavailable);
   EXPECT_THAT(co_await list_changes("/backups/1"),
-              testing::ElementsAre("deleted /deleted", describe_error(ErrorCode::kDataUnavailable)));
+              testing::AnyOf(testing::ElementsAre("deleted /deleted", error),
+                             testing::ElementsAre("deleted /0", "deleted /deleted", error)));
 }
 
 SIMULATION_TEST_F(RepeatedRestore, ReplyDoesNotWaitForABacklogOfPages) {
