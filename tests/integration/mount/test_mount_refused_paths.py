@@ -1,6 +1,7 @@
 """An outdated path in a mount's memory invalidates no entry of the kernel, and denies no caller."""
 
 import contextlib
+import errno
 import os
 import subprocess
 from collections.abc import Callable
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from acl_support import set_acl
+from known_issues import check_outcome, mark_known_issue
 from mount_support import open_descriptor, requires_root
 from test_mount_permission_changes import USER_ID, switch_user
 
@@ -100,6 +102,19 @@ def test_chmod_of_an_ancestor_keeps_the_path_of_an_open_file(directories):
         (directories[1] / "project").chmod(0o775)
         path.stat()
         assert os.readlink(f"/proc/self/fd/{descriptor}") == str(path)
+
+
+@mark_known_issue("a failed lookup invalidates a valid entry", is_deterministic=False)
+def test_refused_open_keeps_the_path_of_a_symbolic_link(directories, monkeypatch):
+    monkeypatch.chdir(directories[0])
+    path = Path("project/job/link")
+    path.parent.mkdir(parents=True)
+    path.symlink_to("target")
+    with open_descriptor(path, os.O_PATH | os.O_NOFOLLOW) as descriptor:
+        path.lstat()
+        (directories[1] / "project").chmod(0o775)
+        assert call_as_user(make_open_call(os.O_RDONLY | os.O_NOFOLLOW), str(path)) == errno.ELOOP
+        check_outcome(os.readlink(f"/proc/self/fd/{descriptor}"), str(directories[0] / path))
 
 
 def test_acl_of_a_replaced_directory_denies_no_caller(directories, monkeypatch):
