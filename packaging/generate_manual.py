@@ -47,6 +47,9 @@ def read_command(executable: str, name: str = "ridge") -> Command:
     description, text = text.split("\nUsage: ", 1)
     usage, text = text.split("\n", 1)
     argument_text, _, subcommand_text = text.partition("\nSubcommands:\n")
+    # An option group has header lines, and its options are indented further.
+    argument_text = re.sub(r"(?m)^(\[Option Group.*| +|  \[.*|  Options:)\n", "", argument_text)
+    argument_text = re.sub(r"(?m)^    -", "  -", argument_text)
     subcommands = [read_command(executable, f"{name} {word}")
                    for word, _ in ENTRY_PATTERN.findall(subcommand_text)]
     return Command(name, description, usage, ENTRY_PATTERN.findall(argument_text), subcommands)
