@@ -1,23 +1,43 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
+#include "admin/file_admin.h"
+#include "layout/cluster_map.h"
 #include "layout/file_layout.h"
 #include "protocol/mirror_messages.h"
 
 namespace ridge {
 
-// How a file gets the mirrors of a policy. The removals are safe once the additions are in sync.
+// The mirrors without nosync that a conversion gives a file.
+struct ConversionGoal {
+  struct DataMirror {
+    PoolId pool_id{};
+    Geometry geometry;
+  };
+
+  std::vector<DataMirror> mirrors;
+  std::optional<SyncMode> sync_mode;            // If unset, it stays.
+  std::vector<uint32_t> initial_parity_counts;  // Of each data mirror before the conversion, descending.
+};
+
+// How a file reaches a ConversionGoal. The removals are safe once the additions are in sync.
 struct ConversionPlan {
   std::vector<MirrorChange> additions;
   std::vector<MirrorChange> removals;
+  // Set if the old and the new mirrors cannot be placed together, but can replace each other one at a time.
+  // It is the next step: a single addition, or a removal that is already safe.
+  std::optional<MirrorChange> incremental_step;
 };
 
-// Describes the data mirrors without nosync. The geometry is that of the first one with parity.
-Policy get_file_policy(const FileLayout& layout);
+// Takes the settings that `options` keep from `layout`. Returns kRefused if the goal cannot be placed.
+Result<ConversionGoal> make_conversion_goal(const FileLayout& layout, Policy policy,
+                                            const ConversionOptions& options, const ClusterMap& map);
 
-// Reuses the data mirrors that are in the pools of `policy` as far as it can, and leaves those with nosync
+// Reuses the data mirrors that are in the pools of `goal` as far as it can, and leaves those with nosync
 // alone. Returns kRefused if it would have to delete a parity mirror with nosync.
-Result<ConversionPlan> plan_conversion(const FileLayout& layout, const Policy& policy);
+Result<ConversionPlan> plan_conversion(const FileLayout& layout, const ConversionGoal& goal,
+                                       const ClusterMap& map);
 
 }  // namespace ridge

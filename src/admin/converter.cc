@@ -4,7 +4,6 @@
 
 #include "admin/conversion.h"
 #include "cluster/target_states.h"
-#include "layout/pools.h"
 
 namespace ridge {
 namespace {
@@ -43,13 +42,17 @@ class Converter {
   };
 
   Task<Result<bool>> run_steps(Policy policy, ConversionOptions options) {
+    ConversionGoal goal;
     // Each step is planned from the present mirrors, and the shard refuses it if they have changed since.
     for (int step_count = 0; step_count < kMaxConversionStepCount; ++step_count) {
       RIDGE_CO_ASSIGN(const FileLayout layout, co_await fetcher_.fetch_layout(inode_id_));
       if (rollback_ && rollback_->mirrors != get_mirror_set(layout)) rollback_.reset();
-      if (step_count == 0) RIDGE_CO_TRY(complete_policy(policy, layout, options));
-      if (options.should_keep_sync_mode) policy.sync_mode = layout.sync_mode;
-      RIDGE_CO_ASSIGN(ConversionPlan plan, plan_conversion(layout, policy));
+      const std::shared_ptr<const ClusterMap> map = fetcher_.get_connection().get_map();
+      // The kept settings are those from before the first step.
+      if (step_count == 0) {
+        RIDGE_CO_ASSIGN(goal, make_conversion_goal(layout, policy, options, *map));
+      }
+      RIDGE_CO_ASSIGN(ConversionPlan plan, plan_conversion(layout, goal, *map));
       const size_t change_count = plan.additions.size() + plan.removals.size();
       if (change_count == 0) {
         if (step_count > 0) RIDGE_CO_TRY(co_await admin_.resync_mirrors(inode_id_));
@@ -63,8 +66,9 @@ class Converter {
         RIDGE_CO_ASSIGN(claims_, co_await admission_.claim_space(fetcher_, inode_id_, layout, plan.additions,
                                                                  plan.removals));
       }
-      const bool is_removal = plan.additions.empty();
-      MirrorChange& change = is_removal ? plan.removals.front() : plan.additions.front();
+      MirrorChange change =
+          plan.incremental_step.value_or((plan.additions.empty() ? plan.removals : plan.additions).front());
+      const bool is_removal = change.action == MirrorAction::kDelete;
       change.expected_mirrors = get_mirror_set(layout);
       Task<Status> step = is_removal ? apply_removal(change) : apply_addition(change);
       const Status status = co_await step;
@@ -73,7 +77,8 @@ class Converter {
       if (is_removal) rollback_.reset();
       if (!is_removal || change_count > 1) continue;
       // The domains of the removed mirrors are now free for colocated blobs.
-      if (policy.data_mirror_count > 1 && policy.geometry.has_parity())
+      if (goal.mirrors.size() > 1 &&
+          std::ranges::any_of(goal.mirrors, &Geometry::has_parity, &ConversionGoal::DataMirror::geometry))
         RIDGE_CO_TRY(co_await admin_.resync_mirrors(inode_id_));
       co_return true;
     }
@@ -83,28 +88,20 @@ class Converter {
         kMaxConversionStepCount);
   }
 
-  // The kept settings are those from before the first step.
-  Status complete_policy(Policy& policy, const FileLayout& layout, const ConversionOptions& options) const {
-    const Policy file_policy = get_file_policy(layout);
-    if (options.should_keep_mirrors) {
-      policy.data_mirror_count = file_policy.data_mirror_count;
-      policy.geometry = file_policy.geometry;
-    }
-    if (options.should_keep_pools) {
-      policy.pool_ids.clear();
-      for (size_t index = 0; index < policy.data_mirror_count; ++index)
-        policy.pool_ids.push_back(get_policy_pool(file_policy, index));
-    }
-    return check_policy_placement(policy, *fetcher_.get_connection().get_map());
-  }
-
   // Returns the refusal that `plan` would meet if the file stayed as it is.
   Task<Status> check_plan(FileLayout layout, ConversionPlan plan) {
-    for (MirrorChange& addition : plan.additions) {
+    // The shard can judge only the additions that precede the first removal.
+    for (MirrorChange addition :
+         plan.incremental_step ? std::vector{*plan.incremental_step} : plan.additions) {
+      if (addition.action == MirrorAction::kDelete) continue;
       addition.is_dry_run = true;
-      RIDGE_CO_ASSIGN(const ChangeMirrorsReply reply, co_await admin_.change_mirrors(inode_id_, addition));
+      RIDGE_CO_TRY(co_await admin_.change_mirrors(inode_id_, addition));
+    }
+    for (const MirrorChange& addition : plan.additions) {
       // The removals depend only on the number of added mirrors: parity is removed only if none is added.
-      for (size_t count = reply.added_mirror_ids.size(); count > 0; --count)
+      for (size_t count =
+               addition.count + (addition.geometry.has_parity() ? std::max(addition.count, 1U) : 0);
+           count > 0; --count)
         layout.mirrors.push_back({.id = MirrorId{layout.next_mirror_id++}});
     }
     for (const MirrorChange& removal : plan.removals) {

@@ -1,5 +1,6 @@
 #include "admin/usage.h"
 
+#include "layout/pools.h"
 #include "layout/writable_space.h"
 #include "runtime/task_group.h"
 
@@ -30,15 +31,24 @@ Task<SpaceReport> measure_space(ClusterConnection& connection, Credentials crede
   GetSpaceLimitsRequest::Reply limits{make_file_layout(connection.get_settings().default_policy)};
   co_await with_timeout(kSpaceQueryTimeout,
                         fetch_space_limits(connection, {{std::move(credentials)}, inode_id}, limits));
-  BytesByPool capacity_bytes;  // As if each pool were one failure domain.
+  absl::flat_hash_map<PoolId, uint64_t> pool_capacity_bytes;
+  BytesByPool writable_capacity_bytes;
   BytesByPool available_bytes;
   for (const TargetInfo& target : connection.get_map()->targets) {
-    if (target.state != TargetState::kFailed) capacity_bytes[target.pool_id][{}] += target.capacity_bytes;
-    if (is_target_writable(target))
-      available_bytes[target.pool_id][target.domain_id] += target.available_bytes;
+    if (target.state != TargetState::kFailed) pool_capacity_bytes[target.pool_id] += target.capacity_bytes;
+    if (!is_target_writable(target)) continue;
+    writable_capacity_bytes[target.pool_id][target.domain_id] += target.capacity_bytes;
+    available_bytes[target.pool_id][target.domain_id] += target.available_bytes;
   }
+  uint64_t capacity_bytes = UINT64_MAX;
+  for (const PoolId pool_id : list_synchronized_pools(limits.layout)) {
+    capacity_bytes = std::min(capacity_bytes, get_logical_bytes(select_pool_mirrors(limits.layout, pool_id),
+                                                                pool_capacity_bytes[pool_id]));
+  }
+  // The second value is the larger one only while writes use other pools.
   SpaceReport report{
-      {std::max<uint64_t>(count_writable_space(capacity_bytes, limits.layout).logical_bytes, 1)},
+      {std::max<uint64_t>(
+          {capacity_bytes, count_writable_space(writable_capacity_bytes, limits.layout).logical_bytes, 1})},
       {count_writable_space(available_bytes, limits.layout).logical_bytes}};
   for (const TreeReport& tree : limits.trees) {
     if (tree.limit && tree.limit->stored_bytes != 0) {

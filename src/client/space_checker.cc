@@ -28,17 +28,21 @@ Task<Status> SpaceChecker::check_space(FileLayout layout, uint64_t byte_count) {
   }
   // The bound keeps the sum for the widest layout below 2^64.
   byte_count = std::min(byte_count, kMaxFileSize / 64);
-  for (const PoolId pool_id : list_synchronized_pools(layout)) {
-    const FileLayout mirrors = select_pool_mirrors(layout, pool_id);
-    const uint64_t required_bytes = byte_count + get_redundancy_bytes(mirrors, byte_count);
-    const uint64_t usable_bytes = count_placeable_bytes(available_bytes[pool_id], mirrors);
-    if (usable_bytes >= required_bytes) continue;
+  for (const SpaceLimit& limit : list_space_limits(available_bytes, layout)) {
+    const uint64_t required_bytes = byte_count + get_redundancy_bytes(limit.mirrors, byte_count);
+    if (limit.placeable_bytes >= required_bytes) continue;
     // The writes purge the trash.
-    if (usable_bytes + co_await measure_trash(connection_, pool_id) >= required_bytes) continue;
+    uint64_t trash_bytes = 0;
+    for (const auto& [pool_id, bytes_by_domain] : available_bytes) {
+      if (limit.pool_id.value_or(pool_id) == pool_id)
+        trash_bytes += co_await measure_trash(connection_, pool_id);
+    }
+    if (limit.placeable_bytes + trash_bytes >= required_bytes) continue;
     co_return make_error(
         ErrorCode::kNoSpace,
-        "{} bytes need {} with their mirrors and parity, but only {} of those can be placed in pool {}",
-        byte_count, required_bytes, usable_bytes, get_pool_name(map, pool_id));
+        "{} bytes need {} with their mirrors and parity, but only {} of those can be placed in {}",
+        byte_count, required_bytes, limit.placeable_bytes,
+        limit.pool_id ? "pool " + get_pool_name(map, *limit.pool_id) : "all pools");
   }
   co_return {};
 }

@@ -19,12 +19,23 @@ uint64_t count_placeable_bytes(const BytesByDomain& available_bytes, uint32_t do
 // Returns the size of the large file whose mirrors and parity occupy `stored_bytes`.
 uint64_t get_logical_bytes(const FileLayout& layout, uint64_t stored_bytes);
 
+// The blobs of `mirrors` can occupy at most `placeable_bytes`.
+struct SpaceLimit {
+  std::optional<PoolId> pool_id;  // Unset for the limit of all pools together.
+  FileLayout mirrors;
+  uint64_t placeable_bytes = 0;
+};
+
+// Returns a limit for each pool of `layout` that has an entry. The units for which a pool lacks failure
+// domains go to other pools, so all pools together are then a limit too.
+std::vector<SpaceLimit> list_space_limits(const BytesByPool& available_bytes, const FileLayout& layout);
+
 struct WritableSpace {
   uint64_t logical_bytes = 0;
   uint64_t stored_bytes = 0;  // With the mirrors and parity.
 };
 
-// Returns how much of large files with `layout` fits before one of their pools is full.
+// Returns how much of large files with `layout` fits before a SpaceLimit is reached.
 WritableSpace count_writable_space(const BytesByPool& available_bytes, const FileLayout& layout);
 
 }  // namespace ridge

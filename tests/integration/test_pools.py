@@ -133,6 +133,71 @@ def test_repair_leaves_a_pool_without_spare_domains_and_returns(cluster):
     assert cluster.read_file("/a") == CONTENTS
 
 
+def list_data_mirrors(cluster, path):
+    """Returns the sorted pool and parity of each data mirror."""
+    mirrors = cluster.get_layout(path)["mirrors"]
+    geometries = {mirror["source_mirror_id"]: f"{mirror['k']}+{mirror['p']}"
+                  for mirror in mirrors if mirror["kind"] == "parity"}
+    return sorted((mirror["pool"], geometries.get(mirror["id"], ""))
+                  for mirror in mirrors if mirror["kind"] == "data")
+
+
+def test_conversion_keeps_the_parity_of_each_mirror(cluster):
+    cluster.run("policy", "set", "ridge:/", "--ec", "2+1")
+    cluster.write_file("/a", CONTENTS)
+    cluster.run("mirror", "extend", "--pool", "disk", "--ec", "4+3", "ridge:/a")
+    for pools in ("flash,disk", "disk,flash"):
+        cluster.run("mirror", "convert", "--pool", pools, "ridge:/a")
+        assert list_data_mirrors(cluster, "/a") == [("disk", "4+3"), ("flash", "2+1")]
+    assert "7 failure domains in pool flash" in get_refusal(
+        cluster, "mirror", "convert", "--pool", "flash", "ridge:/a")
+    cluster.run("mirror", "extend", "ridge:/a")
+    cluster.run("mirror", "convert", "--pool", "disk", "ridge:/a")
+    assert list_data_mirrors(cluster, "/a") == [("disk", ""), ("disk", "2+1"), ("disk", "4+3")]
+    assert cluster.read_file("/a") == CONTENTS
+
+
+def test_mirrors_move_one_at_a_time_on_three_hosts(tmp_path_factory):
+    with manage_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+        cluster.run_local("up", "--pool", "flash:3", "--pool", "disk:3", "--domains", 3, "--meta", 1,
+                          "--meta-threads", 1, "--shards", 2)
+        cluster.write_file("/a", CONTENTS)
+        cluster.run("mirror", "convert", "--dry-run", "--pool", "disk", "ridge:/a")
+        assert list_data_mirrors(cluster, "/a") == [("flash", "")] * 2
+        cluster.run("mirror", "convert", "--pool", "disk", "ridge:/a")
+        assert list_data_mirrors(cluster, "/a") == [("disk", "")] * 2
+        assert cluster.get_layout("/a")["fault_tolerance"] == 1
+
+        # To move one of three mirrors, the file would have only two for a time.
+        cluster.run("mirror", "extend", "ridge:/a")
+        assert "failure domains" in get_refusal(cluster, "mirror", "convert", "--pool", "flash", "ridge:/a")
+        assert list_data_mirrors(cluster, "/a") == [("disk", "")] * 3
+        cluster.run("mirror", "convert", "-N", 2, "--pool", "flash", "ridge:/a")
+        assert list_data_mirrors(cluster, "/a") == [("flash", "")] * 2
+        assert cluster.get_layout("/a")["fault_tolerance"] == 1
+        assert cluster.read_file("/a") == CONTENTS
+
+
+@pytest.mark.parametrize("pools, action, server_count",
+                         [("flash,disk", "fail", 4), ("flash", "drain", 4), ("flash", "fail", 3)])
+def test_free_space_includes_the_pools_that_replace_lost_domains(cluster, pools, action, server_count):
+    cluster.run("policy", "set", "ridge:/", "-N", 2, "--pool", pools)
+    for name in sorted(FLASH_SERVERS)[:server_count]:
+        if action == "fail":
+            cluster.run_local("kill", name)
+        cluster.run("server", action, name)
+    mount = cluster.mount()
+    # The two copies exceed the capacity of one server.
+    byte_count = 20_000_000
+    with open(mount / "a", "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, byte_count)
+        with pytest.raises(OSError, match="No space"):
+            os.posix_fallocate(file.fileno(), 0, 200_000_000)
+    space = os.statvfs(mount)
+    assert byte_count < space.f_bavail * space.f_frsize <= space.f_blocks * space.f_frsize
+    assert cluster.get_status()["writable_bytes"] > byte_count
+
+
 def test_existing_cluster_gets_a_second_pool(start_cluster):
     cluster = start_cluster(storage_count=2)
     cluster.write_file("/a", CONTENTS)
