@@ -5,6 +5,7 @@ import subprocess
 from collections.abc import Callable
 
 from file_trees import MIB, make_bytes
+import pytest
 from harness import COMMAND_TIMEOUT_S, Cluster, wait_until
 
 
@@ -29,8 +30,9 @@ def test_resync_wait_follows_the_servers_that_are_down(start_cluster: Callable[.
     assert [wait.wait(COMMAND_TIMEOUT_S) for wait in waits] == [0, 0]
 
 
+@pytest.mark.parametrize("operand", ["ridge:/early", "ridge:/early/file"])
 def test_resync_wait_notices_the_loss_of_a_file_that_has_passed(
-    start_cluster: Callable[..., Cluster]
+    start_cluster: Callable[..., Cluster], operand: str
 ) -> None:
     cluster = start_cluster(storage_count=6)
     cluster.run("mkdir", "ridge:/early")
@@ -44,7 +46,7 @@ def test_resync_wait_notices_the_loss_of_a_file_that_has_passed(
         return cluster.get_layout("/late")["mirrors"][0]["servers"][0] not in servers
 
     wait_until(write_elsewhere, "the files share no server")
-    wait = cluster.spawn("resync", "wait", "-v", "ridge:/early", "ridge:/late", stdout=subprocess.PIPE)
+    wait = cluster.spawn("resync", "wait", "-v", operand, "ridge:/late", stdout=subprocess.PIPE)
     assert wait.stdout and b"early" in wait.stdout.readline()
     cluster.run_local("kill", *servers)
     cluster.run("server", "fail", *servers)

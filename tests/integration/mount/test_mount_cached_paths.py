@@ -6,6 +6,7 @@ import subprocess
 import threading
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -157,7 +158,7 @@ def test_path_into_another_mount_follows_a_rename(start_cluster) -> None:
         subprocess.run(["umount", leaf], capture_output=True)
 
 
-@pytest.mark.parametrize("name", ["stat", "open", "create", "unlink", "mkdir"])
+@pytest.mark.parametrize("name", ["stat", "open", "create", "unlink", "rename", "mkdir"])
 def test_request_count_does_not_depend_on_the_depth(start_cluster, name: str) -> None:
     mount_point = start_cluster(storage_count=2).mount()
     read_counts = []
@@ -237,13 +238,14 @@ def test_directory_that_is_being_replaced_gives_no_estale(directories, call):
             (directories[0] / "next").mkdir()
             (directories[0] / "next").rename(directories[0] / "current")
 
-    replacer = threading.Thread(target=replace_directory)
-    replacer.start()
-    while replacer.is_alive():
-        # A new thread has had no earlier ESTALE.
-        callers = [threading.Thread(target=call_once) for _ in range(4)]
-        for caller in callers:
-            caller.start()
-        for caller in callers:
-            caller.join()
+    with ThreadPoolExecutor(1) as executor:
+        replacement = executor.submit(replace_directory)
+        while not replacement.done():
+            # A new thread has had no earlier ESTALE.
+            callers = [threading.Thread(target=call_once) for _ in range(4)]
+            for caller in callers:
+                caller.start()
+            for caller in callers:
+                caller.join()
+    replacement.result()
     assert errors == []

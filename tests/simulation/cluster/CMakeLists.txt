@@ -35,7 +35,7 @@ add_test(NAME simulation_override COMMAND ${simulate} --jobs 1 --seed-count 100 
 add_test(NAME simulation_placement COMMAND ${simulate} --jobs 1 --seed-count 20 --placement)
 add_test(NAME simulation_power_cut COMMAND ${simulate} --jobs 1 --seed-count 60 --power-cut)
 add_test(NAME simulation_upgrade COMMAND ${simulate} --jobs 1 --seed-count 20 --upgrade)
-add_test(NAME simulation_mounts COMMAND ${simulate} --jobs 1 --seed-count 100 --mounts)
+add_test(NAME simulation_mounts COMMAND ${simulate} --jobs 1 --seed-count 134 --mounts)
 add_test(NAME simulation_mounts_replay COMMAND ${simulate} --jobs 1 --first-seed 101 --seed-count 20 --mounts --replay)
 foreach(first_seed RANGE 1 400 50)
   add_test(NAME simulation_seeds_${first_seed} COMMAND ${simulate} --jobs 1 --first-seed ${first_seed} --seed-count 50)

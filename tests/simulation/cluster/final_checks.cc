@@ -140,7 +140,10 @@ class FinalChecker {
   Task<> resolve_losses() {
     if (lost_files_.empty()) co_return;
     // The checks of the workloads may have removed lost files.
+    const std::map<InodeId, LostFile> checked_files = lost_files_;
     co_await wait_for_convergence();
+    for (const auto& [inode_id, file] : lost_files_)
+      EXPECT_TRUE(checked_files.contains(inode_id)) << "data loss after the faults: " << file.path;
     for (SharedFile& file : run_.files.get_files()) {
       const Result<InodeId> inode_id = co_await look_up_inode(client_, file.link);
       if (inode_id && lost_files_.contains(*inode_id)) co_await restore_file(file, *inode_id);
