@@ -21,3 +21,6 @@ for the units that it cannot take. `list_space_limits` is now the one rule for `
 and all pools together must hold the whole layout.
 
 The cost of the fixes was not measured.
+
+**Open: ENOSPC for a conversion out of a full pool.** If `placement_check.cc` may run `check_full_pool` before its other step, seed 28 of 300 fails with
+"no convergence of a conversion". By reading, `plan_copies` folds all current copies together, also those that the conversion will delete.
