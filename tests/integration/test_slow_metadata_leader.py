@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import time
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -64,6 +65,9 @@ def test_leader_with_slow_reads_hands_over(cluster, tmp_path):
     write_files(tmp_path / "source", 15_000, max_size=100)
     cluster.run("cp", "-r", tmp_path / "source", "ridge:/old")
     cluster.wait_for_resync()
+    # A server without blobs would need no scan.
+    [(server, _)] = Counter(name for layout in cluster.run_json("layout", "-r", "ridge:/old")
+                            for mirror in layout["mirrors"] for name in mirror["servers"]).most_common(1)
     # 80 MB exceed the store's write buffer, so the files are then in tables.
     mount_point = cluster.mount()
     for index in range(1300):
@@ -78,8 +82,8 @@ def test_leader_with_slow_reads_hands_over(cluster, tmp_path):
                "-e", "trace=pread64", "-e", "inject=pread64:delay_enter=300000"]
     with subprocess.Popen(command) as tracer:
         try:
-            cluster.run_local("kill", "storage-0")
-            cluster.run("server", "fail", "storage-0")
+            cluster.run_local("kill", server)
+            cluster.run("server", "fail", server)
             wait_until(lambda: find_leader(cluster) not in (None, leader), "another node leads", 60)
             cluster.write_file("/new", b"new bytes")
         finally:
