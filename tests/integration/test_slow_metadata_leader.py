@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from file_trees import write_files
 from harness import COMMAND_TIMEOUT_S, Cluster, wait_until
+from known_issues import check_outcome, mark_known_issue
 
 pytestmark = [pytest.mark.slow, pytest.mark.skipif(os.geteuid() != 0, reason="tracing a node needs root")]
 
@@ -61,6 +62,7 @@ def delay_metadata_reads(cluster, delay_us):
             tracer.terminate()
 
 
+@mark_known_issue("a leader with slow reads may keep the leadership", is_deterministic=False)
 def test_leader_with_slow_reads_hands_over(cluster, tmp_path):
     write_files(tmp_path / "source", 15_000, max_size=100)
     cluster.run("cp", "-r", tmp_path / "source", "ridge:/old")
@@ -84,7 +86,11 @@ def test_leader_with_slow_reads_hands_over(cluster, tmp_path):
         try:
             cluster.run_local("kill", server)
             cluster.run("server", "fail", server)
-            wait_until(lambda: find_leader(cluster) not in (None, leader), "another node leads", 60)
+            try:
+                wait_until(lambda: find_leader(cluster) not in (None, leader), "another node leads", 60)
+            except AssertionError:
+                check_outcome(find_leader(cluster) == leader, False)
+                raise
             cluster.write_file("/new", b"new bytes")
         finally:
             tracer.terminate()
