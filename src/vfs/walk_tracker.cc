@@ -62,9 +62,11 @@ bool WalkTracker::is_excluded(ThreadState& state, const PathCall& call) {
 bool WalkTracker::admits_caller(const Walk& walk, size_t name_index, const Attributes& directory) {
   if (!changes_name(walk.call.kind) || name_index + 1 < walk.get_path().components.size())
     return has_permission(walk.credentials, directory, kExecuteAccess);
-  // In a sticky directory, the kernel refuses some changes without a request.
+  // In a sticky directory, the kernel refuses some removals without a request. It refuses an open with
+  // O_CREAT only after the lookup of an existing name, which validates the walk.
+  const bool adds_name = walk.call.kind == PathCallKind::kCreate || walk.call.kind == PathCallKind::kMake;
   return has_permission(walk.credentials, directory, kWriteAccess | kExecuteAccess) &&
-         (directory.mode & S_ISVTX) == 0;
+         (adds_name || (directory.mode & S_ISVTX) == 0);
 }
 
 std::optional<Attributes> WalkTracker::use_attributes(const Walk& walk, size_t name_index,

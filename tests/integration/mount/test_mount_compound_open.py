@@ -50,11 +50,10 @@ def count_requests(mount_point: Path, action: Callable[[str], object]) -> dict[s
     return {name: count for name, count in medians.items() if count > 0}
 
 
-@pytest.fixture
-def own_mount(start_cluster: Callable[..., Cluster]) -> Path:
+@pytest.fixture(params=[0o777, 0o1777], ids=["ordinary", "sticky"])
+def own_mount(start_cluster: Callable[..., Cluster], request: pytest.FixtureRequest) -> Path:
     mount_point = start_cluster(storage_count=1).mount()
-    # In a sticky directory, only a call with O_CREAT would fetch the directory's attributes.
-    mount_point.chmod(0o777)
+    mount_point.chmod(request.param)
     return mount_point
 
 
