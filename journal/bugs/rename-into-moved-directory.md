@@ -1,15 +1,28 @@
-# A valid rename into a moved directory gives EINVAL
+# A valid rename into a moved directory gave EINVAL
 
-Found by a model that did not write the code. It is open.
+Found by a model that did not write the code.
 
-**Symptom.** Another mount moves the working directory out of its parent. `rename` of that parent to a relative name then fails.
+**Symptom.** Another mount moves the working directory out of its parent. `rename` of that parent to a relative name then failed with EINVAL, and `rename` of a relative name over it with ENOTEMPTY.
 
-**Cause.** The kernel checks for a cycle in its cached tree, and sends no RENAME. It moves a directory only when the new path is looked up.
+**Cause.** `do_renameat2` (Linux 6.12, fs/namei.c:5171 to 5221) finds the cycle in its cached tree, and sends no RENAME. It moves a directory only when the new path is looked up.
 
-**Attempt.** When a directory's getattr showed a new parent, a helper thread looked up its new path before the reply. The test passed with `default_permissions`, and failed without,
-where the kernel sends no getattr. A move of an ancestor does not show in that reply either. It was dropped: the getattr can come under the locks that the lookup needs, so the wait must have a timeout,
-and an outage on that path would occupy the threads that refresh open files.
+| Option | Verdict |
+| --- | --- |
+| A helper thread looks up the new path when a directory's getattr shows a new parent | Built and dropped. The getattr can come under the locks that the lookup needs, and does not show the move of an ancestor |
+| A recall for each move of a directory that a mount references | Not needed: the kernel always looks up the target before it compares |
+| A new node for the ancestor, so that the comparison fails | It detaches the mounts below the ancestor, and `getcwd` in it fails. It is only the fallback |
+| ESTALE for the target, and a correction before the retry takes its locks (built) | The kernel's tree is right afterwards |
 
-A complete fix needs a recall for each move of a directory that a mount references.
+**Fix.** `RenameCycleDetector` makes the kernel's comparison on `DirectoryNodes` when the lookup of the target arrives. Only if it finds a cycle does it ask the shards for the real ancestors.
+If those have no cycle, the lookup gets ESTALE. The first getattr of the retry holds no lock, and waits while a helper thread looks up the real path, which moves the nodes.
+The ancestor gets a new node if that fails: the new path already has another node, the kernel's rename mutex is taken, or the mount has a user key, which may not ask for a path.
 
-**Test.** `test_former_parent_moves_into_a_working_directory`, expected to fail.
+With leases the kernel can omit the lookup of the source. So each ancestor with a leased name counts as a possible source, unless leases confirm the parents below it.
+
+My first version refused the lookup after any move between the two directories. If the cycle was real, the fallback then detached the source of a rename that had to fail.
+
+**Cost.** Without leases, no request unless the kernel would have failed the call. With leases, a rename below such an ancestor asks for the directories whose leases it lacks. Speed was not measured.
+
+**Remaining, by reading.** The kernel repeats a call once, so a rename that needs this retry and another gets ESTALE. With leases, ENOTEMPTY remains for the 125 ms in which the source's name is leased.
+
+**Tests.** `tests/integration/mount/test_mount_kernel_checks.py`. The mount simulation has no planted bug for it.

@@ -17,6 +17,16 @@ Removing `default_permissions` would have fixed all three, but shows the names i
 **Open:** Case 1 remains for directories and special files, which have no content lease. `fchmod` gave EPERM even while the mount was stopped, so no reply can prevent it: the `chown` would have to wait for a refresh.
 The kernel opens a FIFO or device without a request, so that takes a lease on every inode that it has looked up, or for directories a stored open for each `opendir`. Neither was built. From reading, a check of a directory that a call reaches without a lookup, such as its working directory, can also be displaced once by an older concurrent reply. That was not reproduced.
 
+It is no limit of the kernel. `fuse_do_setattr` (Linux 6.12, fs/fuse/dir.c:1930) calls `setattr_prepare` on the cached owner before any request, and `fuse_reverse_inval_inode` (fs/fuse/inode.c:544)
+does not change that owner. But a helper thread's lookup does, so a recall can precede the call. A design that needs no stored open, also not built:
+
+- A mount keeps its content leases valid on each shard of which it has an open directory, or references a FIFO or device.
+- A change of such an inode's owner recalls it from all content holders of the shard, because the shard does not know which have it.
+- A holder refreshes a directory with `DirectoryRefresher`, and a special file through the hidden directory.
+
+Its costs, by reasoning: the first `opendir` on an idle shard waits for a renewal, and `chown -R` or `rsync -a` sends each mount a recall for each directory.
+Recording the open in the lookup of `opendir` would avoid the second cost, but `-o leases` sends no such lookup.
+
 **Tests:** `tests/integration/mount/test_mount_permission_changes.py`, with the open case expected to fail, and `ChangesOfTheModeWaitForTheRefreshAcrossFailovers`. `PagesOutlastChangesOfTimesAndMirrors` used a `chmod` as its harmless change, and now sets a time.
 
 **Cost:** `chmod` and `chown` of a file that another mount has open drop that mount's pages, and wait as a save does: up to 3 s if it is dead. Speed was not measured.

@@ -168,6 +168,7 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
     request.reply(&KernelChannel::send_attributes, *placeholder);
     co_return {};
   }
+  co_await context.rename_cycles.prepare_getattr(thread_id);
   RIDGE_CO_ASSIGN(const std::optional<Attributes> walked, co_await find_walked_attributes(request, inode_id));
   if (walked && walked->type == FileType::kDirectory) {
     request.reply(&KernelChannel::send_attributes, *walked);
@@ -179,12 +180,14 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   context.page_cache.get_forced_sizes().record_thread_request(inode_id, thread_id);
   // The getattr of an open file also has to update the kernel's size.
   if (walked && !context.page_cache.is_open(inode_id) && try_repeat_attributes(context, *walked)) {
+    co_await context.link_counts.wait_for_decrement(*walked);
     co_await context.refresher.prepare_stat_reply(inode_id, walked->size);
     co_await context.page_cache.prepare_attribute_reply(*walked);
     reply_with_attributes(request, *walked);
     co_return {};
   }
   if (const std::optional<Attributes> opened = co_await find_opened_attributes(request, inode_id)) {
+    co_await context.link_counts.wait_for_decrement(*opened);
     co_await context.page_cache.prepare_attribute_reply(*opened);
     reply_with_attributes(request, *opened);
     co_return {};
@@ -193,7 +196,11 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   const bool is_refresh = context.refresher.is_refresh_thread(thread_id);
   RIDGE_CO_ASSIGN(const Attributes attributes,
                   co_await fetch_checked_attributes(request, inode_id, is_inode_locked || is_refresh));
-  if (!is_inode_locked && !is_refresh && context.lookup_opens.has_repeated_other_permissions(attributes)) {
+  // The kernel checks its earlier permissions if it discards this reply.
+  if (!is_inode_locked && !is_refresh &&
+      ((co_await context.link_counts.wait_for_decrement(attributes) &&
+        context.refresher.has_reported_other_permissions(attributes)) ||
+       context.lookup_opens.has_repeated_other_permissions(attributes))) {
     context.refresher.record_reported_size(attributes);
     co_await context.refresher.refresh_with_timeout(inode_id);
     context.lookup_opens.erase_repeated_permissions(inode_id);

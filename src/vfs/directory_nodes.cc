@@ -43,6 +43,19 @@ std::optional<std::string> DirectoryNodes::find_path(NodeId node_id) const {
   return "." + path;
 }
 
+absl::InlinedVector<NodeId, 16> DirectoryNodes::list_ancestors(NodeId node_id) const {
+  absl::InlinedVector<NodeId, 16> ancestor_ids;
+  for (auto entry = nodes_.find(node_id); entry != nodes_.end() && ancestor_ids.size() < nodes_.size();) {
+    entry = nodes_.find(entry->second.link.parent_id);
+    if (entry != nodes_.end() && entry->first != kRootNodeId) ancestor_ids.push_back(entry->first);
+  }
+  return ancestor_ids;
+}
+
+bool DirectoryNodes::is_ancestor(NodeId ancestor_id, NodeId node_id) const {
+  return std::ranges::count(list_ancestors(node_id), ancestor_id) > 0;
+}
+
 void DirectoryNodes::record_name(const NodeLink& link) {
   if (link.parent_id >= first_hashed_node_id_) name_hashes_.insert(hash_link(link));
   if (name_hashes_.size() < kMaxNameHashCount) return;

@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 #include <sys/types.h>
 
 #include <optional>
@@ -55,6 +56,11 @@ class DirectoryNodes {
   std::optional<NodeId> find_node(const NodeLink& link) const;
   // Returns the path from the root, which begins with ".", or nullopt if find_node() fails on it.
   std::optional<std::string> find_path(NodeId node_id) const;
+  // Returns the parent first. It omits the root, and ends at a node whose parent is unknown.
+  absl::InlinedVector<NodeId, 16> list_ancestors(NodeId node_id) const;
+  bool is_ancestor(NodeId ancestor_id, NodeId node_id) const;
+  // The next lookup of the node's name gets a new node.
+  void retire_node(NodeId node_id) { remove_from_indexes(node_id); }
   void add_reference(NodeId node_id) { ++nodes_.at(node_id).reference_count; }
   // Returns the node for a reply that names the directory as `link`. Each call adds one reference.
   NodeId add_reference(const NodeLink& link, InodeId inode_id);

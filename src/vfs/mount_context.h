@@ -18,6 +18,7 @@
 #include "vfs/inode_refresher.h"
 #include "vfs/kernel_channel.h"
 #include "vfs/kernel_leases.h"
+#include "vfs/link_count_tracker.h"
 #include "vfs/load_recorder.h"
 #include "vfs/lock_table.h"
 #include "vfs/lookup_opens.h"
@@ -27,6 +28,7 @@
 #include "vfs/pending_creates.h"
 #include "vfs/permission_checks.h"
 #include "vfs/query_service.h"
+#include "vfs/rename_cycles.h"
 #include "vfs/rename_races.h"
 #include "vfs/special_inode_table.h"
 #include "vfs/step_batcher.h"
@@ -156,6 +158,9 @@ struct MountContext {
   absl::btree_multiset<InodeId> closing_inode_ids;
 
   RenameRaceDetector rename_races{client.get_namespace(), inspector, kernel_leases};
+  RenameCycleDetector rename_cycles{client.get_namespace(), directory_nodes, monitored_cache, inspector,
+                                    kernel_leases,          rename_races};
+  LinkCountTracker link_counts{inspector};
   // The target of a symbolic link never changes.
   BoundedCache<InodeId, std::string> symlink_targets;
   SpecialInodeTable special_inodes;

@@ -57,17 +57,19 @@ Task<bool> reply_with_moved_directory(Request& request, const Attributes& attrib
   co_return true;
 }
 
-Task<Status> reply_with_entry(Request& request, const std::string& name, Result<InodeReply> reply) {
+Task<Status> reply_with_entry(Request& request, const Link& link, Result<InodeReply> reply) {
   RIDGE_CO_TRY(reply);
   Attributes& attributes = reply->attributes;
   MountContext& context = request.get_context();
   if (attributes.type == FileType::kDirectory) {
     co_await reply_with_directory(
         request, attributes,
-        context.directory_nodes.add_reference({request.get_node_id(), name}, attributes.inode_id));
+        context.directory_nodes.add_reference({request.get_node_id(), link.name}, attributes.inode_id));
     co_return {};
   }
-  context.directory_nodes.remove_link({request.get_node_id(), name});
+  context.directory_nodes.remove_link({request.get_node_id(), link.name});
+  context.link_counts.record_name(link, attributes);
+  co_await context.link_counts.wait_for_decrement(attributes);
   if (!reply->symlink_target.empty())
     context.symlink_targets.insert(attributes.inode_id, reply->symlink_target);
   co_await context.client.wait_for_concurrent_commit(attributes);
@@ -167,7 +169,7 @@ Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry) {
   }
   if (!request.has_replied()) context.retries.insert(request.get_thread_id(), retry);
   RIDGE_CO_TRY(status);
-  if (!is_directory) co_return co_await reply_with_entry(request, link.name, std::move(reply));
+  if (!is_directory) co_return co_await reply_with_entry(request, link, std::move(reply));
   co_await reply_with_directory(request, reply->attributes, retry.directory_node_id);
   co_return {};
 }
@@ -197,6 +199,7 @@ Task<Status> handle_refresh_lookup(Request& request, std::string name) {
     attributes = context.page_cache.prepare_placeholder_reply(attributes.inode_id);
   } else {
     co_await context.page_cache.prepare_attribute_reply(attributes);
+    attributes.link_count = context.link_counts.get_safe_link_count(attributes);
   }
   request.reply(&KernelChannel::send_entry, {attributes});
   co_return {};
@@ -217,6 +220,8 @@ Task<Status> handle_lookup(Request& request, Link link) {
     reply_with_hidden_directory(request);
     co_return {};
   }
+  RIDGE_CO_TRY(co_await context.rename_cycles.check_lookup(request.get_thread_id(),
+                                                           {request.get_node_id(), link.name}));
   if (request.has_replied()) co_return {};
   if (context.directory_refresher.is_helper_thread(request.get_thread_id()))
     co_return reply_with_recorded_directory(request, link.name);
@@ -273,7 +278,7 @@ Task<Status> handle_lookup(Request& request, Link link) {
   }
   if (reply) co_await context.refresher.wait_for_repeated_refresh(reply->attributes.inode_id);
   if (leased_reply) request.mark_as_leased(link, credentials);
-  co_return co_await reply_with_entry(request, link.name, std::move(reply));
+  co_return co_await reply_with_entry(request, link, std::move(reply));
 }
 
 Task<Status> handle_readlink(Request& request, InodeId inode_id) {
@@ -303,7 +308,7 @@ Task<Status> handle_mknod(Request& request, Link link, mode_t mode, dev_t device
   }
   RIDGE_CO_TRY(request.apply_walk_assumptions());
   co_return co_await reply_with_entry(
-      request, link.name,
+      request, link,
       co_await request.get_namespace().create({.header = {request.get_credentials()},
                                                .directory_id = link.directory_id,
                                                .name = link.name,
@@ -324,14 +329,14 @@ Task<Status> handle_mkdir(Request& request, Link link, mode_t mode) {
        .mode = mode & ALLPERMS,
        .directory_shard_id = placer.choose_shard(link.directory_id, request.get_thread_id())});
   if (reply) placer.record_directory(link.directory_id, request.get_thread_id(), reply->attributes.inode_id);
-  co_return co_await reply_with_entry(request, link.name, std::move(reply));
+  co_return co_await reply_with_entry(request, link, std::move(reply));
 }
 
 Task<Status> handle_symlink(Request& request, Link link, std::string target) {
   RIDGE_CO_TRY(request.apply_walk_assumptions());
   request.begin_name_change(link);
   co_return co_await reply_with_entry(
-      request, link.name,
+      request, link,
       co_await request.get_namespace().make_symlink(request.get_credentials(), link.directory_id, link.name,
                                                     std::move(target)));
 }
@@ -343,8 +348,9 @@ Task<Status> handle_link(Request& request, InodeId inode_id, Link link) {
   RIDGE_CO_ASSIGN(InodeReply reply, co_await request.get_namespace().link(request.get_credentials(), inode_id,
                                                                           link.directory_id, link.name));
   if (reply.attributes.type != FileType::kRegular)
-    co_return co_await reply_with_entry(request, link.name, std::move(reply));
+    co_return co_await reply_with_entry(request, link, std::move(reply));
   context.directory_nodes.remove_link({request.get_node_id(), link.name});
+  context.link_counts.record_name(link, reply.attributes);
   co_await context.client.wait_for_concurrent_commit(reply.attributes);
   context.client.apply_buffered_writes(reply.attributes);
   co_await reply_with_forced_size(request, scope, ForcedReplyKind::kLink, reply.attributes);
@@ -355,9 +361,11 @@ Task<Status> handle_unlink(Request& request, Link link) {
   request.begin_name_change(link);
   const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
   RIDGE_CO_TRY(request.apply_walk_assumptions());
+  const auto removal = request.get_context().link_counts.track_removal(link, request.get_thread_id());
   RIDGE_CO_TRY(co_await request.get_namespace().unlink(request.get_credentials(), link.directory_id,
                                                        std::move(link.name)));
   request.get_context().walks.record_unlinked_file(request.get_thread_id());
+  request.reply(&KernelChannel::send_status, 0);
   co_return {};
 }
 
@@ -379,6 +387,7 @@ Task<Status> handle_rename(Request& request, Link source, Link destination, Node
   }
   request.begin_name_change(source);
   request.begin_name_change(destination, new_parent_id);
+  const auto removal = request.get_context().link_counts.track_removal(destination, request.get_thread_id());
   RIDGE_CO_TRY(
       co_await request.get_namespace().rename(request.get_credentials(), source, destination,
                                               flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace));

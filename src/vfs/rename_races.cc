@@ -16,6 +16,14 @@ void RenameRaceDetector::record_leased_name(InodeId inode_id, const Link& link) 
       kernel_names.get_last_number();
 }
 
+bool RenameRaceDetector::may_have_leased_name(InodeId inode_id) const {
+  const uint64_t min_number = kernel_leases_.get_names().get_first_recent_number();
+  return std::ranges::any_of(tables_, [&](const auto& table) {
+    return table && table->contains(inode_id) &&
+           std::ranges::max(table->at(inode_id), {}, &LeasedName::number).number >= min_number;
+  });
+}
+
 // mkdir(2) is not repeated after ESTALE. With this wait, only a call that overlaps the other rename gets one.
 Task<> RenameRaceDetector::prepare_permission_check(pid_t thread_id) {
   const KernelNames& kernel_names = kernel_leases_.get_names();

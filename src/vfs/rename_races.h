@@ -34,6 +34,7 @@ class RenameRaceDetector {
       : names_(names), inspector_(inspector), kernel_leases_(kernel_leases) {}
 
   void record_leased_name(InodeId inode_id, const Link& link);
+  bool may_have_leased_name(InodeId inode_id) const;
   // Call it when a lookup arrives.
   LeasedNames get_leased_names() const {
     return {tables_, kernel_leases_.get_names().get_first_recent_number()};

@@ -38,6 +38,7 @@ Request::Request(MountContext& context, const KernelRequest& request)
       load_caller_(context_.load_recorder.identify_caller(thread_id_, user_id_)) {
   resolve_node_move();
   context_.kernel_leases.get_names().record_request(thread_id_);
+  context_.link_counts.record_request(thread_id_);
   context_.channel.set_interrupt_handler(request_, this);
 }
 

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/namespace/namespace_client.h"
+#include "vfs/bounded_cache.h"
+#include "vfs/directory_nodes.h"
+#include "vfs/kernel_cache.h"
+#include "vfs/rename_races.h"
+
+namespace ridge {
+
+// rename(2) fails without a request if, in the kernel's tree, its source is an ancestor of its target or the
+// reverse. That tree is outdated once another client has moved a working directory or an open one. So the
+// lookup of such a target gets ESTALE, and the mount corrects the tree before the kernel's retry takes its
+// locks (journal/bugs/rename-into-moved-directory.md).
+class RenameCycleDetector {
+ public:
+  RenameCycleDetector(NamespaceClient& names, DirectoryNodes& nodes, KernelCache& kernel_cache,
+                      CallerInspector& inspector, KernelLeases& kernel_leases,
+                      const RenameRaceDetector& rename_races)
+      : names_(names),
+        nodes_(nodes),
+        kernel_cache_(kernel_cache),
+        inspector_(inspector),
+        kernel_leases_(kernel_leases),
+        rename_races_(rename_races) {}
+
+  // Call it when a lookup arrives. It asks a shard only if the kernel may find a cycle.
+  Task<Status> check_lookup(pid_t thread_id, NodeLink link);
+  // Call it for each getattr, before anything is read from DirectoryNodes.
+  Task<> prepare_getattr(pid_t thread_id);
+
+ private:
+  // The kernel has `node_id` below `ancestor_id`.
+  struct Nesting {
+    NodeId node_id = 0;
+    NodeId ancestor_id = 0;
+    bool is_looked_up = false;  // Otherwise the ancestor only has a leased name, and may not be the source.
+  };
+  struct Correction {
+    NodeLink refused_link;
+    Nesting nesting;
+    std::optional<std::string> path;  // Of the node, relative to the root.
+  };
+
+  std::optional<Nesting> find_nesting(const NodeLink* source, const NodeLink& target);
+  // Returns true if leases show that no directory between the two nodes has moved.
+  bool is_leased(const Nesting& nesting);
+  // Returns true if the shards show that the cycle may not exist, and false also if one does not answer.
+  Task<bool> is_outdated(Nesting nesting);
+
+  NamespaceClient& names_;
+  DirectoryNodes& nodes_;
+  KernelCache& kernel_cache_;
+  CallerInspector& inspector_;
+  KernelLeases& kernel_leases_;
+  const RenameRaceDetector& rename_races_;
+  BoundedCache<pid_t, NodeLink> last_links_;  // Of each thread's last lookup since its last getattr.
+  BoundedCache<pid_t, Correction> pending_corrections_;
+  BoundedCache<pid_t, Correction> last_corrections_;
+};
+
+}  // namespace ridge
