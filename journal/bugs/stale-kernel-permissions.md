@@ -24,8 +24,8 @@ does not change that owner. But a helper thread's lookup does, so a recall can p
 - A change of such an inode's owner recalls it from all content holders of the shard, because the shard does not know which have it.
 - A holder refreshes a directory with `DirectoryRefresher`, and a special file through the hidden directory.
 
-Its costs, by reasoning: the first `opendir` on an idle shard waits for a renewal, and `chown -R` or `rsync -a` sends each mount a recall for each directory.
-Recording the open in the lookup of `opendir` would avoid the second cost, but `-o leases` sends no such lookup.
+It was rejected for its costs, by reading. The first `opendir` on an idle shard would wait for a stored holder, a recall of all files and a second read, in place of no request.
+`chown -R` and `rsync -a` would send each mount a recall for each directory. To keep one request, the lookup itself must grant the lease, store the holder and record the open.
 
 **Tests:** `tests/integration/mount/test_mount_permission_changes.py`, with the open case expected to fail, and `ChangesOfTheModeWaitForTheRefreshAcrossFailovers`. `PagesOutlastChangesOfTimesAndMirrors` used a `chmod` as its harmless change, and now sets a time.
 
