@@ -14,19 +14,20 @@
 
 Removing `default_permissions` would have fixed all three, but shows the names in private directories to every user again.
 
-**Open:** Case 1 remains for directories and special files, which have no content lease. `fchmod` gave EPERM even while the mount was stopped, so no reply can prevent it: the `chown` would have to wait for a refresh.
-The kernel opens a FIFO or device without a request, so that takes a lease on every inode that it has looked up, or for directories a stored open for each `opendir`. Neither was built. From reading, a check of a directory that a call reaches without a lookup, such as its working directory, can also be displaced once by an older concurrent reply. That was not reproduced.
+**Directories, FIFOs and devices** had no content lease, so case 1 remained for them. `fuse_do_setattr` (Linux 6.12, fs/fuse/dir.c:1930) calls `setattr_prepare` on the cached owner before any request, and
+`fuse_reverse_inval_inode` (fs/fuse/inode.c:544) does not change that owner. Only a reply does, so the `chown` must wait for a refresh.
 
-It is no limit of the kernel. `fuse_do_setattr` (Linux 6.12, fs/fuse/dir.c:1930) calls `setattr_prepare` on the cached owner before any request, and `fuse_reverse_inval_inode` (fs/fuse/inode.c:544)
-does not change that owner. But a helper thread's lookup does, so a recall can precede the call. A design that needs no stored open, also not built:
+| Option | Verdict |
+| --- | --- |
+| A stored open for each `opendir` and each lookup of a special file | It recalls only the mounts that need it. But `-o leases` sends no request for those, and each would need a close report |
+| A recall from all content holders of the shard (built) | No request while the mount's content leases on that shard are valid |
 
-- A mount keeps its content leases valid on each shard of which it has an open directory, or references a FIFO or device.
-- A change of such an inode's owner recalls it from all content holders of the shard, because the shard does not know which have it.
-- A holder refreshes a directory with `DirectoryRefresher`, and a special file through the hidden directory.
+`OwnerWatcher` keeps those leases valid while a directory is open, or the kernel references a FIFO or device. It refreshes a directory with `DirectoryRefresher`, and a special file through the hidden directory.
+The costs, by reading: the first `opendir` on an idle shard waits for a renewal and reads the directory again, as the first open of a file does. Each change of such an inode's owner or group sends one recall to each holder.
+A mount that only has a directory open is now a holder too. None of this was measured, and the kernel model has no `fchmod`.
 
-It was rejected for its costs, by reading. The first `opendir` on an idle shard would wait for a stored holder, a recall of all files and a second read, in place of no request.
-`chown -R` and `rsync -a` would send each mount a recall for each directory. To keep one request, the lookup itself must grant the lease, store the holder and record the open.
+**Remaining, by reading:** A descriptor with `O_PATH` is no open, so `fchownat` with `AT_EMPTY_PATH` can check the earlier owner. So can a mount after its own `chown` of a FIFO overlaps another client's, and a paused mount.
 
-**Tests:** `tests/integration/mount/test_mount_permission_changes.py`, with the open case expected to fail, and `ChangesOfTheModeWaitForTheRefreshAcrossFailovers`. `PagesOutlastChangesOfTimesAndMirrors` used a `chmod` as its harmless change, and now sets a time.
+**Tests:** `tests/integration/mount/test_mount_permission_changes.py`, and `ChangesOfTheModeWaitForTheRefreshAcrossFailovers`. `PagesOutlastChangesOfTimesAndMirrors` used a `chmod` as its harmless change, and now sets a time.
 
 **Cost:** `chmod` and `chown` of a file that another mount has open drop that mount's pages, and wait as a save does: up to 3 s if it is dead. Speed was not measured.

@@ -23,6 +23,7 @@
 #include "vfs/lock_table.h"
 #include "vfs/lookup_opens.h"
 #include "vfs/monitored_kernel_cache.h"
+#include "vfs/owner_watcher.h"
 #include "vfs/page_cache.h"
 #include "vfs/path_renewer.h"
 #include "vfs/pending_creates.h"
@@ -83,6 +84,7 @@ struct DirectoryHandle {
   Credentials credentials;
   InodeId inode_id{};
   InodeId parent_id{};
+  OwnerWatcher::Watch owner_watch;
   // The page that the kernel is reading, and the cursor that it starts at.
   std::optional<DirectoryPage> page;
   DirectoryCursor page_cursor = 0;
@@ -123,6 +125,8 @@ struct MountContext {
   DirectoryNodes directory_nodes;
   DirectoryRefresher directory_refresher{directory_nodes, monitored_cache, inspector};
   WalkTracker walks{client, inspector, directory_nodes};
+  OwnerWatcher owners{client.get_namespace(), page_cache,          refresher,
+                      directory_nodes,        directory_refresher, walks};
   KernelLeases kernel_leases{client.get_namespace(), kernel_cache, inspector, directory_nodes};
   PermissionCheckDetector permission_checks{inspector};
   PathRenewer path_renewer{client.get_namespace(), inspector};

@@ -68,6 +68,7 @@ Task<Status> reply_with_entry(Request& request, const Link& link, Result<InodeRe
     co_return {};
   }
   context.directory_nodes.remove_link({request.get_node_id(), link.name});
+  OwnerWatcher::Watch owner_watch = co_await context.owners.watch_special_file(attributes);
   context.link_counts.record_name(link, attributes);
   co_await context.link_counts.wait_for_decrement(attributes);
   if (!reply->symlink_target.empty())
@@ -79,7 +80,7 @@ Task<Status> reply_with_entry(Request& request, const Link& link, Result<InodeRe
   context.refresher.record_reported_size(attributes);
   if (!request.has_replied()) context.walks.record_file(request.get_thread_id(), attributes);
   if (request.reply_with_entry({attributes}) && attributes.type != FileType::kRegular)
-    context.special_inodes.add_reference(attributes);
+    context.special_inodes.add_reference(attributes, std::move(owner_watch));
   co_return {};
 }
 
@@ -226,6 +227,7 @@ Task<Status> handle_lookup(Request& request, Link link) {
   if (context.directory_refresher.is_helper_thread(request.get_thread_id()))
     co_return reply_with_recorded_directory(request, link.name);
   context.lookup_opens.remove_open(request.get_thread_id());
+  context.owners.record_lookup(request.get_thread_id());
   WalkTracker::LookupPlan plan =
       context.walks.begin_lookup({request.get_thread_id(), request.get_node_id()}, link);
   // The kernel's retry uses no memory.

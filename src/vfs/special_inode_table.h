@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "protocol/namespace_messages.h"
+#include "vfs/owner_watcher.h"
 
 namespace ridge {
 
@@ -12,10 +13,11 @@ namespace ridge {
 // them without a request, so a shard deletes them with their last name although they may be in use.
 class SpecialInodeTable {
  public:
-  void add_reference(const Attributes& attributes) {
+  void add_reference(const Attributes& attributes, OwnerWatcher::Watch owner_watch) {
     Entry& entry = entries_[attributes.inode_id];
     entry.attributes = attributes;
     entry.lookup_time = get_time();
+    if (owner_watch) entry.owner_watch = std::move(owner_watch);
     ++entry.reference_count;
   }
   void remove_references(InodeId inode_id, uint64_t count) {
@@ -39,6 +41,7 @@ class SpecialInodeTable {
   struct Entry {
     Attributes attributes;
     TimePoint lookup_time;
+    OwnerWatcher::Watch owner_watch;
     uint64_t reference_count = 0;
   };
 

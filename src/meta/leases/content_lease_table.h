@@ -11,8 +11,9 @@
 namespace ridge {
 
 enum class ContentChange : uint8_t {
-  kBytes,       // The size, mode and owner stay.
-  kAttributes,  // One of those may change too.
+  kBytes,          // The size, mode and owner stay.
+  kAttributes,     // One of those may change too.
+  kUnlistedOwner,  // The owner of a directory, FIFO or device, whose opens are not in the OpenTable.
 };
 
 // The leases on what mounts' kernels cache of open files (specs/contents.pml).

@@ -94,6 +94,12 @@ Result<InodeReply> store_changed_inode(Namespace& services, RequestContext& cont
   // A mount's kernel checks permissions against its cached mode and owner of an open file.
   if (inode.type == FileType::kRegular && request.change.changes_permissions())
     services.shard.get_leases().recall_content_leases(inode.id, ContentChange::kAttributes);
+  if ((request.change.user_id || request.change.group_id) && inode.type != FileType::kRegular &&
+      inode.type != FileType::kSymlink && inode.type != FileType::kSocket) {
+    RIDGE_ASSIGN(const Inode old_inode, services.shard.get_inodes().load(context.transaction, inode.id));
+    if (old_inode.user_id != inode.user_id || old_inode.group_id != inode.group_id)
+      services.shard.get_leases().recall_content_leases(inode.id, ContentChange::kUnlistedOwner);
+  }
   services.shard.get_inodes().store(context.transaction, inode);
   return open_inode(services, context, inode, request.open);
 }

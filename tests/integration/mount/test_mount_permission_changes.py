@@ -54,19 +54,32 @@ def count_wrong_access_results(path: Path, other_path: Path, change_count: int) 
     return wrong_count
 
 
-@pytest.mark.parametrize("file_type", [
-    stat.S_IFREG,
-    pytest.param(stat.S_IFDIR, marks=pytest.mark.xfail(
-        reason="Known issue: the kernel keeps the old owner of an open directory", strict=False)),
-])
-def test_new_owner_may_change_an_open_inode(directories: Directories, file_type: int) -> None:
-    path, other_path = (directory / "name" for directory in directories)
+@pytest.mark.parametrize("has_leases", [False, True])
+@pytest.mark.parametrize("file_type", [stat.S_IFREG, stat.S_IFDIR, stat.S_IFIFO])
+def test_new_owner_may_change_an_open_inode(directories: Directories, file_type: int,
+                                            has_leases: bool) -> None:
+    path, other_path = (directory / "name" for directory in directories[::-1 if has_leases else 1])
     if file_type == stat.S_IFDIR:
-        path.mkdir()
+        other_path.mkdir()
     else:
-        path.touch()
-    with open_descriptor(path, os.O_RDONLY) as descriptor:
-        os.chown(other_path, USER_ID, USER_ID)
+        os.mknod(other_path, file_type | 0o644)
+    calls = [lambda descriptor: os.fchmod(descriptor, 0o700),
+             lambda descriptor: os.fchown(descriptor, os.geteuid(), -1),
+             lambda descriptor: os.utime(descriptor, (1, 1))]
+    with open_descriptor(path, os.O_RDONLY | os.O_NONBLOCK) as descriptor:
+        for user_id, call in enumerate(10 * calls, USER_ID):
+            os.chown(other_path, user_id, user_id)
+            with switch_user(user_id, user_id):
+                call(descriptor)
+
+
+def test_new_owner_may_change_an_open_root_after_a_failover(start_cluster) -> None:
+    cluster = start_cluster(storage_count=1)
+    root, other_root = cluster.mount(), cluster.mount()
+    with open_descriptor(root, os.O_RDONLY) as descriptor:
+        cluster.run_local("kill", "meta-0")
+        cluster.run_local("start", "meta-0")
+        os.chown(other_root, USER_ID, USER_ID)
         with switch_user(USER_ID, USER_ID):
             os.fchmod(descriptor, 0o700)
 
