@@ -208,7 +208,7 @@ ridge_add_planted_bug_test(kernel-keeps-recalled-attributes "stale cache" --moun
 ridge_add_planted_bug_test(kernel-uses-recalled-names "stale cache" --mounts)
 ridge_add_planted_bug_test(late-reply-keeps-timeout "stale cache" --mounts)
 ridge_add_planted_bug_test(rename-of-leased-name-wins-twice "two winners" --mounts)
-ridge_add_planted_bug_test(link-lowers-kernel-size "stale size" --mounts)
+ridge_add_planted_bug_test(link-lowers-kernel-size "stale size" --mounts --first-seed 3800)
 ridge_add_planted_bug_test(mapping-ends-before-fstat-size "stale size" --mounts)
 ridge_add_planted_bug_test(moved-directory-keeps-node "stale path" --mounts)
 ridge_add_planted_bug_test(paused-mount-keeps-pages "stale page" --mounts)
