@@ -33,3 +33,10 @@ tmpfs. Single runs at a load of about 100 on 32 cores.
 
 For half of the clients the first error said "no leader". One call's timeout made the client search for the leader again, and other calls ended during that
 search. They now report their own timeout. Moves between quota trees still run one at a time, and can still reach it.
+
+## Crossing moves that abort each other
+
+3 of 20,000 simulation seeds had a pair of crossing moves that took over 2 s without a fault. Each move locked its directory, met the other's lock and aborted.
+The random delay, at most 100 ms, separates them only if an attempt is shorter than that. With a simulated round trip of 100 ms, 8 of 40 pairs repeated until the request's timeout of 60 s.
+
+A move whose check fails twice now takes the exclusive lock. The slowest of those 40 pairs then takes 78 round trips, with its set-up; with three failures allowed, 90.

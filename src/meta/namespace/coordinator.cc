@@ -20,6 +20,8 @@ constexpr Duration kPrepareTimeout = 10s;
 constexpr Duration kDirectoryMoveQueueTimeout = 20s;
 // It bounds both a coordinator's requests for the shared lock, and the wait for the exclusive one.
 constexpr Duration kSharedMoveLockJoinTime = 50ms;
+// Crossing moves can abort each other in every attempt. The exclusive lock orders them.
+constexpr int kMaxFailedMoveCheckCount = 2;
 constexpr size_t kMinChangeFlagLimit = 64;
 
 std::string make_decision_key(const TransactionId& id) {
@@ -73,6 +75,7 @@ Task<Result<std::string>> Coordinator::run(const Identity& identity, const Reque
                                            RequestBody<std::string> decide, ReplyBarrier* barrier) {
   const TimePoint deadline = get_time() + kMaxConflictRetryDuration;
   bool may_form_cycle = false;
+  int failed_move_check_count = 0;
   for (Backoff backoff(200us, 100ms);; co_await backoff.wait()) {
     Plan plan{.caller = make_caller(identity, header.credentials), .may_form_cycle = may_form_cycle};
     CycleChecker cycle_checker(services_.shard);
@@ -87,6 +90,7 @@ Task<Result<std::string>> Coordinator::run(const Identity& identity, const Reque
           !is_unanswered(preparation)) {
         const Status status = co_await cycle_checker.check_move(*plan.unchecked_move, may_form_cycle);
         if (!status) preparation = status;
+        if (!status && ++failed_move_check_count == kMaxFailedMoveCheckCount) may_form_cycle = true;
       }
     }
     bool has_conflict = false;

@@ -56,9 +56,8 @@ SIMULATION_TEST_F(Transactions, DelayedDuplicatesAreNotAppliedTwice) {
   EXPECT_EQ((co_await read_attributes(file_id)).link_count, 2);
 }
 
-SIMULATION_TEST_F(Transactions, CrossingDirectoryMovesNeverFormACycle) {
-  CO_ASSERT_OK(co_await start());
-  for (int round = 0; round < 20; ++round) {
+struct CrossingMoves : Transactions {
+  Task<> move_into_each_other(int round) {
     // Two levels, so that the two renames lock no name or inode in common.
     const std::array top_names{fmt::format("left-{}", round), fmt::format("right-{}", round)};
     std::vector<InodeId> inner_ids;
@@ -76,7 +75,24 @@ SIMULATION_TEST_F(Transactions, CrossingDirectoryMovesNeverFormACycle) {
     CO_ASSERT_NE(results[0].has_value(), results[1].has_value());
     EXPECT_ERROR(results[results[0] ? 1 : 0], ErrorCode::kInvalidArgument);
   }
+};
+
+SIMULATION_TEST_F(CrossingMoves, NeverFormACycle) {
+  CO_ASSERT_OK(co_await start());
+  for (int round = 0; round < 20; ++round) co_await move_into_each_other(round);
   co_await expect_consistent_namespace();
+}
+
+// An attempt outlasts the backoff, so random delays alone would not separate the two moves.
+SIMULATION_TEST_F(CrossingMoves, EndWithinFewRoundTripsOnASlowNetwork) {
+  CO_ASSERT_OK(co_await start());
+  constexpr Duration kRoundTripTime = 100ms;
+  simulator.get_network().set_latency({kRoundTripTime / 2, kRoundTripTime / 2});
+  for (int round = 0; round < 40; ++round) {
+    const TimePoint start_time = get_time();
+    co_await move_into_each_other(round);
+    EXPECT_LT((get_time() - start_time) / kRoundTripTime, 100);
+  }
 }
 
 // Only the client that took the token returns it, so the second rename must succeed.
