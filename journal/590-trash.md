@@ -21,6 +21,16 @@ These options were weighed by reading the code. Only the chosen ones were built.
 
 Any user can claim to need space. Shard 1 purges for that only if the map shows a nearly full target, and at most a hundredth of the pool each second.
 
+## What a tester found
+
+| Bug | Fix | Rejected, and why |
+| --- | --- | --- |
+| A restore returned an old file, because it visited a present directory's aliases before newer removed versions | It merges all sources of a path by name and deletion time. Memory grows with the versions of the directories above PATH, and with the names that are both a present directory and an entry | Visiting whole directories newest first: a present directory's entries can be older or newer than a removed version's |
+| A directory's entry expired before those below it, or was never stored | Each `rmdir` stores one, and the purger asks all shards before it purges a directory | Asking all shards in `rmdir`: it would fail while any shard is down. An expiry bound in each directory: it has to cross partitions, and pass from a removed child to its parent |
+| A drain lowered the pool's limit, which discarded files | Draining targets count | |
+
+The cost of the entries with a retention of 0 was not measured.
+
 ## What else had to change
 
 - `backup diff` treated a deletion as final. It now follows the last change of each history.

@@ -22,8 +22,8 @@ struct TrashWalkOptions {
   std::function<Task<bool>(const std::string& path, const TrashListing* entry, Status status)> report_result;
 };
 
-// `path` is absolute. A restore takes the newest entry of each name. The walk keeps one page for each level
-// of the path.
+// `path` is absolute. A listing or a purge keeps one page for each level of the path. For a restore, see
+// restore_trash().
 Task<Status> walk_trash(Client& client, std::string path, TrashWalkOptions options);
 
 }  // namespace ridge

@@ -14,6 +14,8 @@ namespace ridge {
 inline constexpr Duration kMaxTrashRetention = 10 * 365 * 24h;
 // The shard that keeps the trash of all shards within its share of each pool.
 inline constexpr ShardId kTrashLimitShard{1};
+// The TrashListing::position of an alias is above this value, and that of a name is below it.
+inline constexpr std::string_view kFirstAliasPosition = "\x01";
 
 // Identifies one removed name. An empty `link.name` stands for an alias: `link.directory_id` is the restored
 // form of the removed directory `inode_id`, whose remaining entries belong to it.
@@ -36,6 +38,7 @@ struct TrashListing {
   std::string restore_token;  // Empty for a directory that only leads to entries of the caller.
   std::string purge_token;    // Empty unless the caller may purge it.
   std::string list_token;     // Empty unless it is a directory that the caller could list.
+  bool is_expired = false;    // A directory that is kept only for the entries below it.
 };
 
 // A read. It returns this shard's entries of one directory that the caller may see.
@@ -135,6 +138,28 @@ struct SurveyTrashRequest {
 
   PoolId pool_id{};
   std::vector<TrashedFile> purged_files;
+};
+
+// Calls TrashTable::mark_enabled(). Safe to retry.
+struct EnableTrashRequest {
+  static constexpr MethodId kMethod = 558;
+  static constexpr Role kMinimumRole = Role::kServer;
+  using Reply = EmptyReply;
+};
+
+// Asks which removed directories still have entries on the shard. Safe to retry.
+struct FindTrashChildrenRequest {
+  static constexpr MethodId kMethod = 559;
+  static constexpr Role kMinimumRole = Role::kServer;
+  struct Child {
+    InodeId directory_id{};
+    WallTime expiry_time;
+  };
+  struct Reply {
+    std::vector<Child> children;  // One for each directory that has any.
+  };
+
+  std::vector<InodeId> directory_ids;
 };
 
 }  // namespace ridge

@@ -21,6 +21,18 @@ def get_stored_bytes(cluster):
     return cluster.run_json("df")[0]["stored_bytes"]
 
 
+def remove_tree(cluster, directory, files):
+    cluster.run("mkdir", "-p", f"ridge:{directory}")
+    for name, contents in files.items():
+        cluster.run("mkdir", "-p", f"ridge:{os.path.dirname(f'{directory}/{name}')}")
+        cluster.write_file(f"{directory}/{name}", contents)
+    cluster.run("rm", "-r", f"ridge:{directory}")
+
+
+def read_tree(root: Path):
+    return {str(path.relative_to(root)): path.read_bytes() for path in root.rglob("*") if path.is_file()}
+
+
 def describe_tree(root: Path):
     """Leaves out the modification times of directories, which a restore changes."""
     return {name: row[:3] + row[4:] if row[0].startswith("d") else row
@@ -68,6 +80,76 @@ def test_restore_takes_the_newest_entry_and_replaces_no_name(shared_cluster, sha
     assert list_trash(shared_cluster, path.parent) == []
 
 
+@pytest.mark.parametrize("prefix", ["", "a/b/"])
+@pytest.mark.parametrize("restores_directory", [False, True])
+def test_restore_selects_the_newest_version(
+    shared_cluster, shared_mounts, store_directory, prefix, restores_directory
+):
+    run = f"{store_directory}/run"
+    remove_tree(shared_cluster, run, {f"{prefix}{name}": b"old" for name in ("data", "log", "only-old")})
+    remove_tree(shared_cluster, run, {f"{prefix}data": b"new"})
+    shared_cluster.run("trash", "restore", f"ridge:{run}/{prefix}log")
+    shared_cluster.run("trash", "restore", f"ridge:{run}" + ("" if restores_directory else f"/{prefix}data"))
+    assert read_tree(shared_mounts[0] / run[1:]) == {f"{prefix}data": b"new", f"{prefix}log": b"old"}
+
+
+def test_restore_compares_the_aliases_of_a_directory(shared_cluster, store_directory):
+    run = f"{store_directory}/run"
+    for version in ("first", "second", "third"):
+        remove_tree(shared_cluster, run, {"sub/data": version.encode(), version: b""})
+    for version in ("second", "third", "first"):
+        shared_cluster.run("trash", "restore", f"ridge:{run}/{version}")
+    shared_cluster.run("trash", "restore", f"ridge:{run}/sub/data")
+    assert shared_cluster.read_file(f"{run}/sub/data") == b"third"
+
+
+@pytest.mark.parametrize("is_partly_restored", [False, True])
+def test_each_restore_takes_one_version_of_a_directory(
+    shared_cluster, shared_mounts, store_directory, is_partly_restored
+):
+    run = f"{store_directory}/run"
+    older, newer = {"sub/older": b"1"}, {"sub/newer": b"2", "log": b"3"}
+    for files in (older, newer):
+        remove_tree(shared_cluster, run, files)
+    if is_partly_restored:
+        shared_cluster.run("trash", "restore", f"ridge:{run}/log")
+    for expected in (newer, newer | older):
+        shared_cluster.run("trash", "restore", f"ridge:{run}")
+        assert read_tree(shared_mounts[0] / run[1:]) == expected
+    assert list_trash(shared_cluster, f"ridge:{run}") == []
+
+
+@pytest.mark.parametrize("retention", ["1s", 0])
+def test_entry_keeps_the_retention_of_its_removal(start_cluster, retention):
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    cluster.run("mkdir", "-p", "ridge:/run/a/b", "ridge:/run/empty")
+    for path in ("/run/a/b/data", "/marker"):
+        cluster.write_file(path, b"data")
+    cluster.run("rm", "ridge:/run/a/b/data")
+    cluster.run("policy", "set", "ridge:/", "--trash", retention)
+    cluster.run("rm", "-r", "ridge:/run")
+    cluster.run("policy", "set", "ridge:/", "--trash", "4s")
+    cluster.run("rm", "ridge:/marker")
+    wait_until(lambda: "/marker" not in list_trash(cluster), "the later entry has expired")
+    assert list_trash(cluster) == ["/run/a/b/data"]
+    cluster.run("fsck")
+    cluster.run("trash", "restore", "ridge:/run")
+    assert cluster.read_file("/run/a/b/data") == b"data"
+    cluster.run("stat", "ridge:/run/empty", exit_code=3)
+
+
+def test_drain_keeps_the_limit_of_the_trash(start_cluster):
+    cluster = start_cluster("--capacity", "64M", storage_count=3, has_trash=True)
+    cluster.run("server", "drain", "storage-2")
+    # Two mirrors need more than a tenth of two servers, and less than a tenth of three.
+    contents = os.urandom(8 * MIB)
+    cluster.write_file("/file", contents)
+    cluster.run("rm", "ridge:/file")
+    wait_until(lambda: cluster.run_json("df")[0]["logical_bytes"] == 0, "the file is closed")
+    cluster.run("trash", "restore", "ridge:/file")
+    assert cluster.read_file("/file") == contents
+
+
 def test_large_directory_returns_whole(shared_cluster, shared_mounts, store_directory):
     root = shared_mounts[0] / store_directory[1:] / "large"
     root.mkdir()
@@ -78,6 +160,19 @@ def test_large_directory_returns_whole(shared_cluster, shared_mounts, store_dire
     assert len(list_trash(shared_cluster, root)) == len(names) + 1
     shared_cluster.run("trash", "restore", root)
     assert set(os.listdir(root)) == names
+
+
+def test_restore_merges_sources_of_several_pages(shared_cluster, shared_mounts, store_directory):
+    root = shared_mounts[0] / store_directory[1:] / "large"
+    remove_tree(shared_cluster, f"{store_directory}/large", {"0": b"old", "log": b"log", "sub/data": b"data"})
+    shared_cluster.run("trash", "restore", root / "log")
+    (root / "sub").mkdir()
+    names = [str(index) for index in range(2500)]
+    for name in names:
+        os.mknod(root / name)
+        (root / name).unlink()
+    shared_cluster.run("trash", "restore", root)
+    assert read_tree(root) == dict.fromkeys(names, b"") | {"log": b"log", "sub/data": b"data"}
 
 
 def test_users_see_only_their_own_entries(shared_cluster, store_directory):

@@ -158,7 +158,9 @@ void apply_change(Namespace& services, RequestContext& context, const DirectoryR
   if (std::optional<TrashOrder> order = removal.trash_order;
       order && get_shard_id(directory.id) == services.shard.get_id() && !directory.links.empty()) {
     order->retention = std::max(order->retention, directory.directory->trash_retention);
-    if (order->retention > 0s && check_metadata_space(services.shard))
+    if (!check_metadata_space(services.shard)) order->retention = 0s;
+    // The purger keeps an expired entry only if there are entries below it.
+    if (order->retention > 0s || TrashTable::was_ever_enabled(context.transaction))
       services.lifetime.get_trash().add_entry(context, directory, directory.links.front(), *order);
   }
   services.lifetime.release_unlinked(context.transaction, directory);

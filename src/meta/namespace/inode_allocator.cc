@@ -3,6 +3,7 @@
 #include "base/simulation_hooks.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
+#include "meta/trash/trash_table.h"
 #include "protocol/namespace_messages.h"
 #include "raft/incarnation.h"
 
@@ -38,6 +39,7 @@ InodeAllocator::InodeAllocator(Shard& shard)
     header.emplace().next_run_sequence +=
         raft::get_incarnation(shard_.get_leadership().get_term()) * kMaxInodesPerSecond;
     transaction->put(key, encode(*header));
+    if (shard_.get_options().root_trash_retention > 0s) TrashTable::mark_enabled(*transaction);
     if (shard_.get_id() == get_shard_id(kRootInode)) {
       Inode root = make_root_directory(shard_.get_connection().get_settings().default_policy);
       root.directory->trash_retention = shard_.get_options().root_trash_retention;

@@ -110,7 +110,7 @@ Task<Result<EmptyReply>> Participant::handle_finish(const Identity& identity, Fi
 Task<> Participant::wait_for_prepared_transactions() {
   const auto keys = std::views::keys(prepared_);
   for (const TransactionId& transaction_id : std::vector(keys.begin(), keys.end())) {
-    while (prepared_.contains(transaction_id)) co_await sleep_for(kQueryInterval);
+    for (Backoff backoff(1ms, kQueryInterval); prepared_.contains(transaction_id);) co_await backoff.wait();
   }
 }
 

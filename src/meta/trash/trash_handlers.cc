@@ -45,6 +45,8 @@ std::optional<TrashListing> describe_entry(Shard& shard, const Identity& identit
   if (!may_restore && !may_list) return std::nullopt;
   TrashListing listing{id, inode->type, get_attributes(*inode).size, may_restore ? record.order.user_id : 0,
                        make_trash_position(id)};
+  listing.is_expired = record.directory && (record.order.retention == 0s ||
+                                            context.now >= id.deletion_time + record.order.retention);
   if (may_restore) listing.restore_token = issue_token(shard, identity, TrashRight::kRestore, id);
   if (may_purge) listing.purge_token = issue_token(shard, identity, TrashRight::kPurge, id);
   if (may_list)
@@ -271,6 +273,30 @@ Task<Status> plan_retention(Namespace& services, Plan& plan, const SetTrashReten
   co_return {};
 }
 
+Task<Result<EmptyReply>> handle_enable(Namespace& services, const Identity& identity,
+                                       EnableTrashRequest /*request*/) {
+  co_return co_await services.shard.run_read<EmptyReply>(identity, {}, InodeId{},
+                                                         [](RequestContext& context) -> Result<EmptyReply> {
+                                                           TrashTable::mark_enabled(context.transaction);
+                                                           return EmptyReply{};
+                                                         });
+}
+
+// A shard's own mark does not imply those of the others, because an earlier attempt may have been
+// interrupted.
+Task<Status> enable_all_shards(Namespace& services) {
+  for (uint32_t id = 1; id <= services.shard_count; ++id)
+    RIDGE_CO_TRY(co_await services.shard.get_connection().call_shard(ShardId{id}, EnableTrashRequest{}));
+  co_return {};
+}
+
+Task<Status> plan_and_enable_retention(Namespace& services, Plan& plan,
+                                       const SetTrashRetentionRequest& request, Inode& original) {
+  RIDGE_CO_TRY(co_await plan_retention(services, plan, request, original));
+  if (request.retention == 0s || original.directory->trash_retention > 0s) co_return {};
+  co_return co_await enable_all_shards(services);
+}
+
 Task<Result<EmptyReply>> handle_set_retention(Namespace& services, const Identity& identity,
                                               SetTrashRetentionRequest request) {
   if (request.retention < 0s || request.retention > kMaxTrashRetention) {
@@ -289,7 +315,7 @@ Task<Result<EmptyReply>> handle_set_retention(Namespace& services, const Identit
   };
   co_return co_await run_planned<EmptyReply>(
       services.coordinator, identity, request.header, request.inode_id,
-      [&](Plan& plan) { return plan_retention(services, plan, request, original); }, decide);
+      [&](Plan& plan) { return plan_and_enable_retention(services, plan, request, original); }, decide);
 }
 
 Task<Result<GetTrashRetentionRequest::Reply>> handle_get_retention(Namespace& services,
@@ -311,6 +337,7 @@ void add_trash_handlers(RpcService& service, Namespace& services) {
   service.add_handler<RestoreTrashRequest>(std::bind_front(handle_restore, std::ref(services)));
   service.add_handler<PurgeTrashRequest>(std::bind_front(handle_purge, std::ref(services)));
   service.add_handler<SetTrashRetentionRequest>(std::bind_front(handle_set_retention, std::ref(services)));
+  service.add_handler<EnableTrashRequest>(std::bind_front(handle_enable, std::ref(services)));
   service.add_handler<GetTrashRetentionRequest>(std::bind_front(handle_get_retention, std::ref(services)));
 }
 

@@ -1,5 +1,6 @@
 #include "meta/trash/trash_purger.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
 #include "cluster/trash_space.h"
@@ -15,6 +16,8 @@ constexpr Duration kCheckInterval = 1s;
 // A pool can shrink, so its limit is also checked while the trash does not grow.
 constexpr Duration kIdleTrimInterval = 60s;
 constexpr Duration kSurveyTimeout = 3s;
+// For the expiry of directories while a shard does not answer.
+constexpr Duration kExpiryRetryInterval = 30s;
 // Writers get this fraction of the limit in each interval, so that they see the freed space before more goes.
 constexpr uint64_t kDemandDivisor = 10;
 constexpr Duration kDemandInterval = 1s;
@@ -52,6 +55,7 @@ uint64_t select_oldest_files(std::span<const SurveyTrashRequest::Reply> surveys,
 void TrashPurger::add_handlers(RpcService& service) {
   service.add_handler(this, &TrashPurger::trim_pool);
   service.add_handler(this, &TrashPurger::survey_pool);
+  service.add_handler(this, &TrashPurger::find_children);
 }
 
 TrashPurger::TrashPurger(Namespace& services) : services_(services) {
@@ -68,22 +72,84 @@ Task<> TrashPurger::wait_for_first_entry() {
 
 Task<> TrashPurger::purge_expired_entries() {
   tasks_.spawn(request_trims());
-  for (size_t purged_count = 0;;) {
+  // `previous` is the end of a full batch. The next one skips the directories that it had to keep.
+  for (std::optional<TrashRecord> previous;;) {
     // Only expired entries are purged without a pause, because a disk's state follows a purge with a delay.
     const bool is_disk_full = !check_metadata_space(shard_);
-    co_await sleep_for(purged_count < kExpiryBatchSize ? kCheckInterval : is_disk_full ? 100ms : 0ms);
+    co_await sleep_for(!previous ? kCheckInterval : is_disk_full ? 100ms : 0ms);
     co_await shard_.wait_for_scan_turn();
     co_await shard_.get_leadership().wait_for_capacity();
-    purged_count = 0;
+    const std::optional<TrashRecord> start = std::exchange(previous, std::nullopt);
     if (services_.lifetime.may_lack_links()) continue;
-    const BackgroundTransaction transaction(shard_.get_leadership());
-    const WallTime end_time = check_metadata_space(shard_) ? get_runtime().get_wall_time() : WallTime::max();
-    for (const TrashRecord& record :
-         TrashTable::list_expiring_entries(*transaction, end_time, kExpiryBatchSize)) {
-      table_.purge_entry(*transaction, record);
-      ++purged_count;
+    std::vector<TrashRecord> directories;
+    {
+      const BackgroundTransaction transaction(shard_.get_leadership());
+      const WallTime end_time =
+          check_metadata_space(shard_) ? get_runtime().get_wall_time() : WallTime::max();
+      std::vector<TrashRecord> records =
+          TrashTable::list_expiring_entries(*transaction, end_time, kExpiryBatchSize, start);
+      if (records.size() == kExpiryBatchSize) previous = records.back();
+      for (TrashRecord& record : records) {
+        if (record.directory)
+          directories.push_back(std::move(record));
+        else
+          table_.purge_entry(*transaction, record);
+      }
     }
+    if (!directories.empty()) co_await purge_empty_directories(std::move(directories));
   }
+}
+
+Task<> TrashPurger::purge_empty_directories(std::vector<TrashRecord> directories) {
+  FindTrashChildrenRequest request;
+  for (const TrashRecord& directory : directories) request.directory_ids.push_back(directory.id.inode_id);
+  std::vector<Task<FindTrashChildrenRequest::Reply>> calls;
+  for (uint32_t id = 1; id <= services_.shard_count; ++id)
+    calls.push_back(find_shard_children(ShardId{id}, request));
+  absl::flat_hash_map<InodeId, WallTime> child_expiry_times;
+  for (const auto& reply : co_await when_all(std::move(calls))) {
+    for (const auto& [directory_id, expiry_time] : reply.children)
+      child_expiry_times[directory_id] = std::max(child_expiry_times[directory_id], expiry_time);
+  }
+  co_await shard_.get_leadership().wait_for_capacity();
+  if (services_.lifetime.may_lack_links()) co_return;
+  const BackgroundTransaction transaction(shard_.get_leadership());
+  const WallTime now = get_runtime().get_wall_time();
+  for (const TrashRecord& directory : directories) {
+    if (!TrashTable::find_entry(*transaction, directory.id)) continue;  // Restored or purged meanwhile.
+    const auto child = child_expiry_times.find(directory.id.inode_id);
+    if (child == child_expiry_times.end())
+      table_.purge_entry(*transaction, directory);
+    else if (get_expiry_time(directory) <= now)
+      table_.postpone_expiry(*transaction, directory, std::max(child->second, now) + kCheckInterval);
+  }
+}
+
+Task<FindTrashChildrenRequest::Reply> TrashPurger::find_shard_children(ShardId shard_id,
+                                                                       FindTrashChildrenRequest request) {
+  auto reply = co_await with_timeout(kSurveyTimeout, shard_.get_connection().call_shard(shard_id, request));
+  if (reply && *reply) co_return std::move(**reply);
+  FindTrashChildrenRequest::Reply assumed_reply;
+  for (const InodeId directory_id : request.directory_ids)
+    assumed_reply.children.push_back({directory_id, get_runtime().get_wall_time() + kExpiryRetryInterval});
+  co_return assumed_reply;
+}
+
+Task<Result<FindTrashChildrenRequest::Reply>> TrashPurger::find_children(const Identity& identity,
+                                                                         FindTrashChildrenRequest request) {
+  using Reply = FindTrashChildrenRequest::Reply;
+  // A removal that another shard has committed may still have to add its entry here.
+  co_await services_.participant.wait_for_prepared_transactions();
+  co_return co_await shard_.run_read<Reply>(
+      identity, {}, InodeId{}, [&](RequestContext& context) -> Result<Reply> {
+        Reply reply;
+        for (const InodeId directory_id : request.directory_ids) {
+          for (const TrashRecord& child :
+               TrashTable::list_entries(context.transaction, directory_id, {}, {}, 1))
+            reply.children.push_back({directory_id, get_expiry_time(child)});
+        }
+        return reply;
+      });
 }
 
 Task<> TrashPurger::request_trims() {

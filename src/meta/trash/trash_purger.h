@@ -17,6 +17,8 @@ class TrashPurger {
 
   Task<Result<TrimTrashRequest::Reply>> trim_pool(const Identity& identity, TrimTrashRequest request);
   Task<Result<SurveyTrashRequest::Reply>> survey_pool(const Identity& identity, SurveyTrashRequest request);
+  Task<Result<FindTrashChildrenRequest::Reply>> find_children(const Identity& identity,
+                                                              FindTrashChildrenRequest request);
 
  private:
   using Survey = SurveyTrashRequest::Reply;
@@ -32,6 +34,11 @@ class TrashPurger {
   // A shard that has never had an entry in this term runs no timer.
   Task<> wait_for_first_entry();
   Task<> purge_expired_entries();
+  // Purges those of the removed `directories` that have no entry on any shard, and postpones the others.
+  Task<> purge_empty_directories(std::vector<TrashRecord> directories);
+  // If the shard does not answer, it returns a child for each directory.
+  Task<FindTrashChildrenRequest::Reply> find_shard_children(ShardId shard_id,
+                                                            FindTrashChildrenRequest request);
   Task<> request_trims();
   Task<> purge_oldest_files(PoolId pool_id, Pool& pool);
   // Returns an empty survey for a shard that does not answer.

@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kPoolShareDivisor = 10;
 
 enum class TrashPositionKind : uint8_t { kName = 0, kAlias };
+static_assert(kFirstAliasPosition.front() == static_cast<char>(TrashPositionKind::kAlias));
 
 struct TrashTotalsRecord {
   std::vector<TrashCharge> charges;
@@ -31,8 +32,8 @@ std::string make_expiry_prefix() { return make_key(KeyPrefix::kExtended, Extende
 
 std::string make_expiry_key(const TrashRecord& record) {
   const TrashEntryId& id = record.id;
-  return make_key(make_expiry_prefix(), encode_time(id.deletion_time + record.order.retention),
-                  id.link.directory_id, make_trash_position(id));
+  return make_key(make_expiry_prefix(), encode_time(get_expiry_time(record)), id.link.directory_id,
+                  make_trash_position(id));
 }
 
 std::string make_age_prefix(PoolId pool_id) {
@@ -69,6 +70,10 @@ std::vector<TrashCharge> compute_charges(const FileLayout& layout) {
 
 }  // namespace
 
+WallTime get_expiry_time(const TrashRecord& record) {
+  return record.id.deletion_time + record.order.retention + record.expiry_delay;
+}
+
 std::string make_trash_position(std::string_view name) {
   return make_key(name.empty() ? TrashPositionKind::kAlias : TrashPositionKind::kName, name, uint8_t{0});
 }
@@ -79,10 +84,10 @@ std::string make_trash_position(const TrashEntryId& id) {
 
 uint64_t get_trash_limit(const ClusterMap& map, PoolId pool_id) {
   uint64_t capacity_bytes = 0;
-  // A failed target counts, so that an outage does not empty the trash. Writers purge it if they need to.
+  // Failed and draining targets count, so that neither an outage nor a drain empties the trash. Writers purge
+  // it if they need to.
   for (const TargetInfo& target : map.targets) {
-    if (target.pool_id == pool_id && !target.is_declared_lost && !target.is_draining)
-      capacity_bytes += target.capacity_bytes;
+    if (target.pool_id == pool_id && !target.is_declared_lost) capacity_bytes += target.capacity_bytes;
   }
   return capacity_bytes / kPoolShareDivisor;
 }
@@ -102,6 +107,14 @@ void TrashTable::flush(Transaction& transaction) {
   TrashTotalsRecord totals;
   for (const auto& [pool_id, byte_count] : stored_bytes_) totals.charges.push_back({pool_id, byte_count});
   transaction.put(make_totals_key(), encode(totals));
+}
+
+void TrashTable::mark_enabled(Transaction& transaction) {
+  if (!was_ever_enabled(transaction)) transaction.put(make_totals_key(), encode(TrashTotalsRecord()));
+}
+
+bool TrashTable::was_ever_enabled(Transaction& transaction) {
+  return transaction.get(make_totals_key()).has_value();
 }
 
 void TrashTable::put_record(Transaction& transaction, const TrashRecord& record) {
@@ -180,6 +193,12 @@ void TrashTable::release_inode(Transaction& transaction, Inode& inode) {
   files_.set_trashed(inode, false);
 }
 
+void TrashTable::postpone_expiry(Transaction& transaction, TrashRecord record, WallTime expiry_time) {
+  transaction.erase(make_expiry_key(record));
+  record.expiry_delay += expiry_time - get_expiry_time(record);
+  put_record(transaction, record);
+}
+
 void TrashTable::purge_entry(Transaction& transaction, const TrashRecord& record) {
   if (record.directory) erase_xattrs(transaction, *record.directory);
   Result<Inode> inode = shard_.get_inodes().load(transaction, record.id.inode_id);
@@ -221,10 +240,13 @@ std::vector<TrashRecord> TrashTable::list_entries(Transaction& transaction, Inod
 }
 
 std::vector<TrashRecord> TrashTable::list_expiring_entries(Transaction& transaction, WallTime end_time,
-                                                           size_t limit) {
+                                                           size_t limit,
+                                                           const std::optional<TrashRecord>& previous) {
+  const std::string begin_key = previous ? make_expiry_key(*previous) + '\0' : make_expiry_prefix();
   const std::string end_key = make_key(make_expiry_prefix(), encode_time(end_time));
+  if (begin_key >= end_key) return {};
   std::vector<std::string> keys;
-  transaction.scan(make_expiry_prefix(), end_key, [&](std::string_view key, std::string_view /*value*/) {
+  transaction.scan(begin_key, end_key, [&](std::string_view key, std::string_view /*value*/) {
     keys.push_back(make_key(KeyPrefix::kExtended, ExtendedKey::kTrashEntry, key.substr(end_key.size())));
     return keys.size() < limit;
   });

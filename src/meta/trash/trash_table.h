@@ -16,7 +16,11 @@ struct TrashRecord {
   TrashEntryId id;
   TrashOrder order;
   std::optional<Inode> directory;  // The removed directory. Its extended attributes keep their keys.
+  Duration expiry_delay{};         // How long a directory is kept after its retention, for entries below it.
 };
+
+// Returns when the entry is due for a purge.
+WallTime get_expiry_time(const TrashRecord& record);
 
 // Returns the part of an entry's key that follows its directory.
 std::string make_trash_position(const TrashEntryId& id);
@@ -34,6 +38,11 @@ class TrashTable {
   // The arguments outlive it. Construct it outside any transaction.
   TrashTable(Shard& shard, FileStore& files, InodeLifetime& lifetime);
 
+  // Records for good that some shard may have entries. From then on each removed directory needs an entry,
+  // whatever its retention, because it may be the only path to others.
+  static void mark_enabled(Transaction& transaction);
+  static bool was_ever_enabled(Transaction& transaction);
+
   // `inode` has lost the name `link`, or is a directory that is being erased.
   void add_entry(RequestContext& context, Inode& inode, const Link& link, const TrashOrder& order);
   // Removes the entry and keeps the inode.
@@ -45,6 +54,7 @@ class TrashTable {
   // Ends Inode::is_trashed, if it is set.
   void release_inode(Transaction& transaction, Inode& inode);
 
+  void postpone_expiry(Transaction& transaction, TrashRecord record, WallTime expiry_time);
   // Removes the entry, and erases the inode if nothing else keeps it.
   void purge_entry(Transaction& transaction, const TrashRecord& record);
   // Does nothing if the file has left the trash since list_oldest_files() returned it.
@@ -55,9 +65,11 @@ class TrashTable {
   static std::vector<TrashRecord> list_entries(Transaction& transaction, InodeId directory_id,
                                                std::string_view prefix, std::string_view first_position,
                                                size_t limit);
-  // Returns up to `limit` of the entries that expire before `end_time`, earliest first.
+  // Returns up to `limit` of the entries that expire before `end_time`, earliest first. With `previous`, it
+  // continues after that entry.
   static std::vector<TrashRecord> list_expiring_entries(Transaction& transaction, WallTime end_time,
-                                                        size_t limit);
+                                                        size_t limit,
+                                                        const std::optional<TrashRecord>& previous = {});
   static std::vector<TrashedFile> list_oldest_files(Transaction& transaction, PoolId pool_id, size_t limit);
   // These return the violations for `ridge fsck`. The second takes a row of ExtendedKey::kTrashEntry.
   static std::vector<std::string> check_inode(Transaction& transaction, const Inode& inode);
