@@ -27,7 +27,8 @@ Any user can claim to need space. Shard 1 purges for that only if the map shows 
 | --- | --- | --- |
 | A restore returned an old file, because it visited a present directory's aliases before newer removed versions | It merges all sources of a path by name and deletion time. Memory grows with the versions of the directories above PATH, and with the names that are both a present directory and an entry | Visiting whole directories newest first: a present directory's entries can be older or newer than a removed version's |
 | A directory's entry expired before those below it, or was never stored | Each `rmdir` stores one, and the purger asks all shards before it purges a directory | Asking all shards in `rmdir`: it would fail while any shard is down. An expiry bound in each directory: it has to cross partitions, and pass from a removed child to its parent |
-| A drain lowered the pool's limit, which discarded files | Draining targets count | |
+| A drain lowered the pool's limit, which discarded files | Draining targets count, and a pool without targets has no limit | |
+| `trash purge` of a directory hid the entries below it that it had not selected | It only ends the directory's retention | A check in the command: it cannot see other users' entries |
 
 The cost of the entries with a retention of 0 was not measured.
 

@@ -73,7 +73,7 @@ struct RestoreTrashRequest {
   InodeId destination_id{};
 };
 
-// A mutation that deletes the entry.
+// A mutation that deletes the entry. A directory expires instead, so the entries below it stay reachable.
 struct PurgeTrashRequest {
   static constexpr MethodId kMethod = 553;
   static constexpr Role kMinimumRole = Role::kUser;

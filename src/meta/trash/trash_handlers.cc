@@ -245,7 +245,11 @@ Task<Result<EmptyReply>> handle_purge(Namespace& services, const Identity& ident
     if (services.lifetime.may_lack_links())
       return Error{ErrorCode::kBusy, "the names of the shard's inodes are being repaired after an override"};
     RIDGE_ASSIGN(const TrashRecord record, load_entry(context.transaction, request.id));
-    services.lifetime.get_trash().purge_entry(context.transaction, record);
+    TrashTable& trash = services.lifetime.get_trash();
+    if (record.directory)
+      trash.expire_directory(context.transaction, record);
+    else
+      trash.purge_entry(context.transaction, record);
     return EmptyReply{};
   };
   co_return co_await services.shard.run_mutation<EmptyReply>(identity, request.header, InodeId{}, purge);

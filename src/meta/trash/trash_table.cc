@@ -89,6 +89,8 @@ uint64_t get_trash_limit(const ClusterMap& map, PoolId pool_id) {
   for (const TargetInfo& target : map.targets) {
     if (target.pool_id == pool_id && !target.is_declared_lost) capacity_bytes += target.capacity_bytes;
   }
+  // The files that are charged to such a pool have their contents in other pools.
+  if (capacity_bytes == 0) return std::numeric_limits<uint64_t>::max();
   return capacity_bytes / kPoolShareDivisor;
 }
 
@@ -191,6 +193,12 @@ void TrashTable::release_inode(Transaction& transaction, Inode& inode) {
     is_dirty_ = true;
   }
   files_.set_trashed(inode, false);
+}
+
+void TrashTable::expire_directory(Transaction& transaction, TrashRecord record) {
+  transaction.erase(make_expiry_key(record));
+  record.order.retention = record.expiry_delay = 0s;
+  put_record(transaction, record);
 }
 
 void TrashTable::postpone_expiry(Transaction& transaction, TrashRecord record, WallTime expiry_time) {

@@ -26,7 +26,7 @@ WallTime get_expiry_time(const TrashRecord& record);
 std::string make_trash_position(const TrashEntryId& id);
 // Returns a position below those of all entries with `name`. An empty one stands for the aliases.
 std::string make_trash_position(std::string_view name);
-// Returns the bytes that the trash of all shards may store in the pool.
+// Returns the bytes that the trash of all shards may store in the pool. A pool without targets has no limit.
 uint64_t get_trash_limit(const ClusterMap& map, PoolId pool_id);
 
 // The removed names of one shard's inodes, indexed by directory and by expiry, and the files that only the
@@ -54,6 +54,8 @@ class TrashTable {
   // Ends Inode::is_trashed, if it is set.
   void release_inode(Transaction& transaction, Inode& inode);
 
+  // Ends the retention of a removed directory. The purger removes it once no entry remains below it.
+  void expire_directory(Transaction& transaction, TrashRecord record);
   void postpone_expiry(Transaction& transaction, TrashRecord record, WallTime expiry_time);
   // Removes the entry, and erases the inode if nothing else keeps it.
   void purge_entry(Transaction& transaction, const TrashRecord& record);

@@ -4,14 +4,11 @@ import time
 
 import pytest
 from harness import manage_cluster
-from known_issues import check_outcome, mark_known_issue
-
-KNOWN_ISSUE = mark_known_issue("a drained or failed pool turns off its trash", is_deterministic=False)
 
 
 @pytest.mark.parametrize("is_removed_first", [False, True])
 @pytest.mark.parametrize("action", ["drain", "fail"])
-@pytest.mark.parametrize("server_count", [1, pytest.param(2, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("server_count", [1, 2])
 def test_trash_survives_the_evacuation_of_a_pool(tmp_path_factory, server_count, action, is_removed_first):
     with manage_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
         cluster.run_local("up", "--pool", "flash:2", "--pool", "disk:3", "--meta", 1, "--meta-threads", 1,
@@ -27,4 +24,4 @@ def test_trash_survives_the_evacuation_of_a_pool(tmp_path_factory, server_count,
             assert cluster.get_layout("/file")["fault_tolerance"] == 1
             cluster.run("rm", "ridge:/file")
         time.sleep(3)
-        check_outcome([row["path"] for row in cluster.run_json("trash", "list")], ["/file"])
+        assert [row["path"] for row in cluster.run_json("trash", "list")] == ["/file"]

@@ -3,17 +3,14 @@
 import time
 
 import pytest
-from known_issues import check_outcome, mark_known_issue
 from test_security import create_user, make_public_directory
-
-KNOWN_ISSUE = mark_known_issue("trash purge makes unselected entries unreachable", is_deterministic=False)
 
 
 def list_trashed_files(cluster):
     return [row["path"] for row in cluster.run_json("trash", "list") if not row["is_directory"]]
 
 
-@pytest.mark.parametrize("removes_directory", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("removes_directory", [False, True])
 def test_purge_since_keeps_older_entries(start_cluster, removes_directory):
     cluster = start_cluster(storage_count=2, has_trash=True)
     cluster.run("mkdir", "ridge:/run")
@@ -24,10 +21,10 @@ def test_purge_since_keeps_older_entries(start_cluster, removes_directory):
     cluster.run("rm", "-r", "ridge:/run" if removes_directory else "ridge:/run/newer")
     assert "/run/older" in list_trashed_files(cluster)
     cluster.run("trash", "purge", "ridge:/run", "--since", "3s")
-    check_outcome("/run/older" in list_trashed_files(cluster), True)
+    assert "/run/older" in list_trashed_files(cluster)
 
 
-@pytest.mark.parametrize("removes_directory", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("removes_directory", [False, True])
 def test_purge_keeps_entries_of_another_user(start_cluster, removes_directory):
     cluster = start_cluster(storage_count=2, has_trash=True)
     make_public_directory(cluster, "/public")
@@ -41,4 +38,4 @@ def test_purge_keeps_entries_of_another_user(start_cluster, removes_directory):
     assert list_trashed_files(file_owner) == [path]
     project_owner.run("trash", "purge", f"ridge:{path}", exit_code=3)
     project_owner.run("trash", "purge", "ridge:/public/project", exit_code=None)
-    check_outcome(list_trashed_files(cluster), [path])
+    assert list_trashed_files(cluster) == [path]
