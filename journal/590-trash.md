@@ -29,6 +29,8 @@ Any user can claim to need space. Shard 1 purges for that only if the map shows 
 | A directory's entry expired before those below it, or was never stored | Each `rmdir` stores one, and the purger asks all shards before it purges a directory | Asking all shards in `rmdir`: it would fail while any shard is down. An expiry bound in each directory: it has to cross partitions, and pass from a removed child to its parent |
 | A drain lowered the pool's limit, which discarded files | Draining targets count, and a pool without targets has no limit | |
 | `trash purge` of a directory hid the entries below it that it had not selected | It only ends the directory's retention | A check in the command: it cannot see other users' entries |
+| A restore succeeded for a lost file | The listing has `is_lost`, and the restore reports an error after it has restored the name | Counting such files in `status` and `fsck`: deleting a lost file is the documented way to clear it. Refusing the restore: its other chunks are readable |
+| `--dry-run` checked nothing | The shard runs the same transaction, and aborts it after the last check | Checks in the command: they would duplicate the shard's rules |
 
 The cost of the entries with a retention of 0 was not measured.
 

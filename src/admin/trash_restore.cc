@@ -264,8 +264,13 @@ class TrashRestorer {
   Task<> restore_and_report(PathVersion& version) {
     const Result<InodeId>& inode_id = version.inode_id.emplace(co_await restore_entry(version));
     if (inode_id) ++restored_count_;
-    co_await reader_.report_result(version.path, &version.entry,
-                                   inode_id ? Status() : Status(inode_id.error()));
+    Status status = inode_id ? Status() : Status(inode_id.error());
+    if (status && version.entry.is_lost) {
+      status = make_error(ErrorCode::kDataUnavailable,
+                          "the file {} restored, but has lost chunks; see `ridge lost list`",
+                          reader_.get_options().is_dry_run ? "would be" : "was");
+    }
+    co_await reader_.report_result(version.path, &version.entry, std::move(status));
   }
 
   Task<Result<InodeId>> restore_entry(const PathVersion& version) {
@@ -273,12 +278,14 @@ class TrashRestorer {
     const TrashListing& entry = version.entry;
     if (!parent_id) co_return add_context(parent_id.error(), "its directory was not restored");
     const TrashWalkOptions& options = reader_.get_options();
-    if (options.is_dry_run) co_return entry.id.inode_id;
+    // The dry run has not created the parent directory, so no shard can check its entries.
+    if (options.is_dry_run && *parent_id == InodeId{}) co_return InodeId{};
     RIDGE_CO_ASSIGN(
         const RestoreTrashRequest::Reply reply,
         co_await reader_.get_client().get_shard_caller().call_mutation(
             get_shard_id(entry.id.inode_id),
-            RestoreTrashRequest{{options.credentials}, entry.id, entry.restore_token, *parent_id}));
+            RestoreTrashRequest{
+                {options.credentials}, entry.id, entry.restore_token, *parent_id, options.is_dry_run}));
     co_return reply.inode_id;
   }
 

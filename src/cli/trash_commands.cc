@@ -29,13 +29,15 @@ Task<bool> report_entry(FileBatch& batch, TrashAction action, const std::string&
   } else {
     const bool is_directory = entry->type == FileType::kDirectory;
     const std::string time = format_utc_time(entry->id.deletion_time);
-    batch.get_report().add_object({{"path", path},
-                                   {"size", entry->size},
-                                   {"deletion_time", time},
-                                   {"deleted_by", entry->deleting_user_id},
-                                   {"is_directory", is_directory}},
-                                  fmt::format("{}  uid {:<6} {:>10}  {}{}", time, entry->deleting_user_id,
-                                              format_size(entry->size), text, is_directory ? "/" : ""));
+    batch.get_report().add_object(
+        {{"path", path},
+         {"size", entry->size},
+         {"deletion_time", time},
+         {"deleted_by", entry->deleting_user_id},
+         {"is_directory", is_directory},
+         {"is_lost", entry->is_lost}},
+        fmt::format("{}  uid {:<6} {:>10}  {}{}{}", time, entry->deleting_user_id, format_size(entry->size),
+                    text, is_directory ? "/" : "", entry->is_lost ? "  (lost)" : ""));
   }
   co_return co_await batch.wait_for_admission();
 }

@@ -39,6 +39,7 @@ struct TrashListing {
   std::string purge_token;    // Empty unless the caller may purge it.
   std::string list_token;     // Empty unless it is a directory that the caller could list.
   bool is_expired = false;    // A directory that is kept only for the entries below it.
+  bool is_lost = false;       // A file with lost chunks.
 };
 
 // A read. It returns this shard's entries of one directory that the caller may see.
@@ -71,6 +72,8 @@ struct RestoreTrashRequest {
   TrashEntryId id;
   std::string restore_token;
   InodeId destination_id{};
+  // Runs the checks and changes nothing. Reply::inode_id is then zero, unless a directory would be merged.
+  bool is_dry_run = false;
 };
 
 // A mutation that deletes the entry. A directory expires instead, so the entries below it stay reachable.

@@ -150,6 +150,20 @@ def test_drain_keeps_the_limit_of_the_trash(start_cluster):
     assert cluster.read_file("/file") == contents
 
 
+def test_dry_run_predicts_the_result_of_a_restore(shared_cluster, store_directory):
+    cluster, directory = shared_cluster, f"{store_directory}/run"
+    remove_tree(cluster, directory, {"data": b"old"})
+    entries = list_trash(cluster, f"ridge:{directory}")
+    command = ("trash", "restore", "--dry-run", f"ridge:{directory}")
+    cluster.run(*command)
+    cluster.run("mkdir", f"ridge:{directory}")
+    cluster.run(*command)
+    cluster.write_file(f"{directory}/data", b"new")
+    assert b"exists" in cluster.run(*command, exit_code=3).stderr
+    assert list_trash(cluster, f"ridge:{directory}") == entries
+    cluster.run("trash", "restore", f"ridge:{directory}", exit_code=3)
+
+
 def test_large_directory_returns_whole(shared_cluster, shared_mounts, store_directory):
     root = shared_mounts[0] / store_directory[1:] / "large"
     root.mkdir()

@@ -47,6 +47,7 @@ std::optional<TrashListing> describe_entry(Shard& shard, const Identity& identit
                        make_trash_position(id)};
   listing.is_expired = record.directory && (record.order.retention == 0s ||
                                             context.now >= id.deletion_time + record.order.retention);
+  listing.is_lost = inode->contents.layout.chunk_counts.lost > 0;
   if (may_restore) listing.restore_token = issue_token(shard, identity, TrashRight::kRestore, id);
   if (may_purge) listing.purge_token = issue_token(shard, identity, TrashRight::kPurge, id);
   if (may_list)
@@ -183,10 +184,9 @@ Task<Status> plan_restore(Namespace& services, Plan& plan, const RestoreTrashReq
   co_return {};
 }
 
-Status restore_file(Namespace& services, RequestContext& context, const TrashRecord& record,
-                    const Link& link) {
-  Shard& shard = services.shard;
-  Transaction& transaction = context.transaction;
+// Returns the inode of `record` if it may get the name `link`.
+Result<Inode> load_restorable_inode(Shard& shard, Transaction& transaction, const TrashRecord& record,
+                                    const Link& link) {
   RIDGE_TRY(shard.get_intent_locks().check_inode(record.id.inode_id));
   RIDGE_ASSIGN(Inode inode, shard.get_inodes().load(transaction, record.id.inode_id));
   if (inode.links.size() >= kMaxLinkCount) {
@@ -203,10 +203,7 @@ Status restore_file(Namespace& services, RequestContext& context, const TrashRec
   } else if (!RIDGE_IS_BUG_PLANTED("trash-restore-ignores-quota")) {
     RIDGE_TRY(shard.get_quotas().check_inode_growth(transaction, restored, charge.usage));
   }
-  services.lifetime.get_trash().erase_entry(transaction, record, inode);
-  apply_link_change(services, context, inode, {.inode_id = inode.id, .added_link = link});
-  services.files.record_move(inode.id);
-  return {};
+  return inode;
 }
 
 void copy_xattrs(Transaction& transaction, InodeId source_id, InodeId destination_id) {
@@ -222,20 +219,31 @@ Task<Result<RestoreTrashRequest::Reply>> handle_restore(Namespace& services, con
   RIDGE_CO_TRY(
       check_token(services.shard, identity, TrashRight::kRestore, request.id, request.restore_token));
   RestoredDirectory restored;
+  // A dry run aborts its transaction with this error, after the last check.
+  const Error dry_run_abort{ErrorCode::kInterrupted, "the dry run has passed all checks"};
   const auto decide = [&](RequestContext& context) -> Result<RestoreTrashRequest::Reply> {
     RIDGE_ASSIGN(TrashRecord record, load_entry(context.transaction, request.id));
     if (!record.directory) {
-      RIDGE_TRY(restore_file(services, context, record, {request.destination_id, request.id.link.name}));
+      const Link link{request.destination_id, request.id.link.name};
+      RIDGE_ASSIGN(Inode inode, load_restorable_inode(services.shard, context.transaction, record, link));
+      if (request.is_dry_run) return dry_run_abort;
+      services.lifetime.get_trash().erase_entry(context.transaction, record, inode);
+      apply_link_change(services, context, inode, {.inode_id = inode.id, .added_link = link});
+      services.files.record_move(inode.id);
       return RestoreTrashRequest::Reply{request.id.inode_id};
     }
+    if (request.is_dry_run) return dry_run_abort;
     if (restored.is_new) copy_xattrs(context.transaction, request.id.inode_id, restored.inode_id);
     services.lifetime.get_trash().replace_with_alias(context.transaction, std::move(record),
                                                      restored.inode_id);
     return RestoreTrashRequest::Reply{restored.inode_id};
   };
-  co_return co_await run_planned<RestoreTrashRequest::Reply>(
+  Result<RestoreTrashRequest::Reply> reply = co_await run_planned<RestoreTrashRequest::Reply>(
       services.coordinator, identity, request.header, InodeId{},
       [&](Plan& plan) { return plan_restore(services, plan, request, restored); }, decide);
+  if (request.is_dry_run && reply.has_error_code(dry_run_abort.code))
+    co_return RestoreTrashRequest::Reply{restored.is_new ? InodeId{} : restored.inode_id};
+  co_return reply;
 }
 
 Task<Result<EmptyReply>> handle_purge(Namespace& services, const Identity& identity,

@@ -61,7 +61,11 @@ class TrashWorkload final : public Workload {
   Task<> check_files(Client& client, const std::set<InodeId>& /*lost_inode_ids*/) override {
     for (const auto& [name, inode_id] : removed_file_ids_) {
       const std::string path = fmt::format("/trash/{}/kept", name);
-      CO_ASSERT_OK(co_await apply_action(client, TrashAction::kRestore, path));
+      const Status restore_status = co_await apply_action(client, TrashAction::kRestore, path);
+      const bool is_reported_lost = restore_status.has_error_code(ErrorCode::kDataUnavailable);
+      if (!is_reported_lost) {
+        CO_ASSERT_OK(restore_status);
+      }
       const Result<InodeReply> file = co_await resolve_path(client.get_namespace(), {}, path);
       if (file.has_error_code(ErrorCode::kNotFound) &&
           get_hooks().counters.contains("branch: trash purged for space")) {
@@ -78,6 +82,7 @@ class TrashWorkload final : public Workload {
         EXPECT_TRUE(get_hooks().has_injected_fault) << "data loss in the trash: " << path;
         continue;
       }
+      EXPECT_FALSE(is_reported_lost) << "the restore reported an intact file as lost: " << path;
       CO_ASSERT_ASSIGN(OpenFile handle, co_await client.open_file({}, inode_id, O_RDONLY));
       CO_ASSERT_ASSIGN(const ByteChain contents, co_await handle.read(0, 100));
       EXPECT_EQ(contents.to_string(), name) << "corrupt read after a restore from the trash";

@@ -2,12 +2,9 @@
 
 import pytest
 from harness import wait_until
-from known_issues import check_outcome, mark_known_issue
-
-KNOWN_ISSUE = mark_known_issue("no command reports a lost file in the trash")
 
 
-@pytest.mark.parametrize("is_trashed", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("is_trashed", [False, True])
 def test_loss_is_reported(start_cluster, is_trashed):
     cluster = start_cluster(storage_count=3, has_trash=True)
     cluster.run("resync", "pause")
@@ -24,4 +21,6 @@ def test_loss_is_reported(start_cluster, is_trashed):
         commands.append(("trash", "restore", "ridge:/file"))
     results = [cluster.run(*command, exit_code=None) for command in commands]
     cluster.run("cat", "ridge:/file", exit_code=3)
-    check_outcome(any(result.returncode != 0 or b"lost" in result.stderr for result in results), True)
+    assert any(result.returncode != 0 or b"lost" in result.stderr for result in results)
+    if is_trashed:
+        assert results[-1].returncode != 0 and b"has lost chunks" in results[-1].stderr
