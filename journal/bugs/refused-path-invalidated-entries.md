@@ -27,8 +27,17 @@ Two related cases were found by reading, and have no test of their own:
 by its present ACL, and gave EACCES for a path that led elsewhere. The getxattr now gets ESTALE if the permissions differ from the walk's. Answering it from memory would be wrong,
 because the kernel caches the ACL for other threads.
 
-**Remaining.** These lookups still get an error, and so invalidate a valid entry:
+**Failures that say nothing about the name.** Four kinds of lookup still invalidated a valid entry. `Request::finish()` now applies one rule: if the kernel
+may have the name, any error except ENOENT, ENOTDIR, ENAMETOOLONG, ESTALE and EINTR becomes ENOMEM. The mount records names with leases too.
 
-- One that fails in an outage, or that the shard refuses to a `user` key.
-- One with a refused path, if the call would fail by the name's type: `O_NOFOLLOW` on a symbolic link, or `open` of a device.
-- One with a refused path, if another thread has first used the name since the getattr of its directory.
+| Case | Reply |
+| --- | --- |
+| An outage | ENOMEM. EINTR was rejected, because Go and Python would retry without a limit. EIO from the next request would need the inode of every cached name |
+| The shard refuses a `user` key, which cannot skip the check | ENOMEM. The mount then fetches the directory, so the kernel gives the next call EACCES |
+| `O_NOFOLLOW` on a symbolic link, or `open` of a device | The mount records which names are special files, and validates their path at the getattr. That is one more request for their `open` |
+| Another thread has first used the name since the getattr | After a refusal, the mount resolves the path again. It gives the inode, or EINTR if the path no longer leads the caller there |
+
+The deferred refusal and the early validation stay. Without them, an ordinary `chmod` or rename of an ancestor would give ENOMEM or EINTR instead of EACCES or ENOENT.
+
+A shard's EACCES now always leads to the unchecked lookup, whatever the mount has recorded: otherwise 2 of 300 seeds of `--mounts` gave ENOMEM without a fault.
+The kernel model fails a run if EIO or EACCES invalidates an entry. That check has no planted bug, because 1200 seeds did not find one that disabled the rule.

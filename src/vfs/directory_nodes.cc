@@ -147,6 +147,7 @@ std::vector<NodeId> DirectoryNodes::remove_link(const NodeLink& link) {
 }
 
 void DirectoryNodes::record_rename(const NodeLink& source, const NodeLink& destination) {
+  if (may_have_special_entry(source)) record_special_name(destination);
   remove_link(destination);
   const std::vector<NodeId> node_ids = remove_link(source);
   // If several directories have had the name, the request does not say which node the kernel has moved.

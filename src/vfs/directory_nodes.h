@@ -74,6 +74,11 @@ class DirectoryNodes {
   void record_name(const NodeLink& link);
   // False if the kernel has certainly no entry of the name.
   bool may_have_entry(const NodeLink& link) const;
+  // The same two for an entry that is neither a directory nor a regular file. No name contains a slash.
+  void record_special_name(const NodeLink& link) { record_name({link.parent_id, link.name + '/'}); }
+  bool may_have_special_entry(const NodeLink& link) const {
+    return may_have_entry({link.parent_id, link.name + '/'});
+  }
 
   // The attributes in the replies.
 

@@ -69,6 +69,8 @@ Task<Status> reply_with_entry(Request& request, const Link& link, Result<InodeRe
   }
   context.directory_nodes.remove_link({request.get_node_id(), link.name});
   OwnerWatcher::Watch owner_watch = co_await context.owners.watch_special_file(attributes);
+  if (attributes.type != FileType::kRegular)
+    context.directory_nodes.record_special_name({request.get_node_id(), link.name});
   context.link_counts.record_name(link, attributes);
   co_await context.link_counts.wait_for_decrement(attributes);
   if (!reply->symlink_target.empty())
@@ -94,6 +96,27 @@ Task<Result<InodeReply>> look_up_prechecked(const Request& request, const Link& 
   co_return co_await request.get_namespace().get_inode(credentials, entry.attributes.inode_id);
 }
 
+// Repeats a lookup whose assumed path was refused, one name at a time. Returns kInterrupted, which keeps the
+// kernel's entry, if `link` exists but the path no longer leads the caller to it.
+Task<Result<InodeReply>> resolve_refused_path(const Request& request, const Link& link, Error refusal) {
+  Credentials credentials = request.get_credentials();
+  const std::vector<PathStep> steps = std::exchange(credentials.assumed_path, {});
+  NamespaceClient& names = request.get_namespace();
+  bool is_reachable = true;
+  for (size_t index = 1; is_reachable && index < steps.size(); ++index) {
+    if (steps[index].name.empty()) continue;  // The start of a rename's other path.
+    const Result<InodeReply> step =
+        co_await names.lookup_entry(credentials, steps[index - 1].directory_id, steps[index].name);
+    is_reachable = step && step->attributes.inode_id == steps[index].directory_id;
+  }
+  if (is_reachable)
+    is_reachable = (co_await names.lookup_entry(credentials, link.directory_id, link.name)).has_value();
+  Result<InodeReply> entry = co_await look_up_prechecked(request, link);
+  if (entry.has_error_code(ErrorCode::kNotFound)) co_return refusal;
+  if (!entry || is_reachable) co_return entry;
+  co_return Error{ErrorCode::kInterrupted, "another client has changed the path during the lookup"};
+}
+
 // Passes a shard's `reply` to the WalkTracker, and returns the reply for the kernel. Any error would make the
 // kernel invalidate its entry of the name, and detach the mounts on it.
 Task<Result<InodeReply>> finish_lookup(Request& request, const Link& link, Result<InodeReply> reply) {
@@ -101,16 +124,27 @@ Task<Result<InodeReply>> finish_lookup(Request& request, const Link& link, Resul
   const WalkTracker::Thread thread{request.get_thread_id(), request.get_node_id()};
   const bool may_have_entry = context.directory_nodes.may_have_entry({thread.node_id, link.name});
   if (may_have_entry && reply.has_error_code(ErrorCode::kPermissionDenied) && !request.has_replied()) {
-    // The permission was revoked after the getattr of the same call.
-    const Attributes* directory = context.directory_nodes.find_attributes(thread.node_id);
-    if (directory != nullptr && has_permission(request.get_user_credentials(), *directory, kExecuteAccess)) {
-      if (Result<InodeReply> entry = co_await look_up_prechecked(request, link)) reply = std::move(entry);
-    }
+    // The permission was revoked after the kernel's check in the same call.
+    reply = co_await look_up_prechecked(request, link);
   }
+  if (reply.has_error_code(ErrorCode::kStalePath) && !request.has_replied() &&
+      context.walks.has_missed_validation(thread.id))
+    reply = co_await resolve_refused_path(request, link, reply.error());
   if (request.has_replied()) co_return reply;
   context.walks.finish_lookup(thread, link.name, reply);
   if (!may_have_entry || !reply.has_error_code(ErrorCode::kStalePath)) co_return reply;
   Result<InodeReply> entry = co_await look_up_prechecked(request, link);
+  if (entry.has_error_code(ErrorCode::kPermissionDenied)) {
+    // A user key cannot skip the check. With the present permissions, the kernel refuses the next call
+    // itself.
+    const auto directory =
+        co_await request.get_namespace().get_inode(request.get_user_credentials(), link.directory_id);
+    if (directory)
+      context.directory_nodes.record_attributes(thread.node_id, directory->attributes,
+                                                request.get_directory_record_count());
+  }
+  // ESTALE is allowed only if the name is known to be absent or to have no entry in the kernel.
+  if (!entry && !entry.has_error_code(ErrorCode::kNotFound)) co_return entry;
   if (!entry || request.has_replied() || !context.walks.defer_refusal(thread, link.name, entry->attributes))
     co_return reply;
   co_return entry;
@@ -226,6 +260,8 @@ Task<Status> handle_lookup(Request& request, Link link) {
   if (request.has_replied()) co_return {};
   if (context.directory_refresher.is_helper_thread(request.get_thread_id()))
     co_return reply_with_recorded_directory(request, link.name);
+  if (context.directory_nodes.may_have_entry({request.get_node_id(), link.name}))
+    request.mark_as_revalidation();
   context.lookup_opens.remove_open(request.get_thread_id());
   context.owners.record_lookup(request.get_thread_id());
   WalkTracker::LookupPlan plan =

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <array>
 #include <climits>
 
 #include "cluster/rate_limiter.h"
@@ -23,6 +25,14 @@ constexpr Duration kLogInterval = 200ms;
 Task<> store_status(Task<Status> task, std::optional<Status>& status, Condition& finished) {
   status = co_await task;
   finished.notify_all();
+}
+
+// fuse_dentry_revalidate() invalidates the entry, and detaches the mounts on it, after any error except EINTR
+// and ENOMEM. So a failure that is no statement about the name becomes ENOMEM. EINTR would make many programs
+// retry without a limit.
+int get_revalidation_error_number(int error_number) {
+  constexpr std::array kUnchangedNumbers{0, ENOENT, ENOTDIR, ENAMETOOLONG, ESTALE, EINTR};
+  return std::ranges::count(kUnchangedNumbers, error_number) > 0 ? error_number : ENOMEM;
 }
 
 }  // namespace
@@ -169,10 +179,11 @@ void Request::reply_with_error(int error_number) {
 }
 
 void Request::finish(const Status& status) {
-  const int error_number = status ? 0 : get_error_number(status.error().code);
+  int error_number = status ? 0 : get_error_number(status.error().code);
+  if (is_revalidation_) error_number = get_revalidation_error_number(error_number);
   if (error_number == ENOENT) context_.last_not_found_reply = {thread_id_, get_time()};
   if (error_number == ESTALE) record_stale_error();
-  if (error_number == EIO || error_number == ENOSPC) log_failure(status.error());
+  if (error_number == EIO || error_number == ENOSPC || error_number == ENOMEM) log_failure(status.error());
   if (error_number == ENOENT && lease_name(nullptr)) reply(&KernelChannel::send_leased_absence);
   reply_with_error(error_number);
 }

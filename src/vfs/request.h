@@ -59,6 +59,8 @@ class Request final : private InterruptHandler {
   void mark_as_leased(Link link, Credentials credentials) {
     leased_lookup_.emplace(std::move(link), std::move(credentials));
   }
+  // For a lookup of a name that the kernel may have cached. See get_revalidation_error_number().
+  void mark_as_revalidation() { is_revalidation_ = true; }
   // Sends `entry`, with a timeout for its name after mark_as_leased().
   bool reply_with_entry(EntryReply entry);
   // For a request that adds, replaces or removes `link` in the directory with `node_id`.
@@ -137,6 +139,7 @@ class Request final : private InterruptHandler {
   uint64_t written_bytes_ = 0;
   Kind kind_ = Kind::kChange;
   bool is_direct_read_ = false;
+  bool is_revalidation_ = false;
   bool is_interrupted_ = false;
   bool is_abandoned_ = false;
   bool is_in_abandoned_nodes_ = false;

@@ -66,7 +66,9 @@ bool WalkTracker::needs_early_validation(const Walk& walk) const {
   if (!nodes_.may_have_entry(link)) return false;
   const bool is_directory = nodes_.find_node(link).has_value();
   if (is_source_next) return is_directory || may_have_target_entry(walk);
-  return !is_request_certain(walk, is_directory ? FileType::kDirectory : FileType::kRegular);
+  if (is_directory) return !is_request_certain(walk, FileType::kDirectory);
+  return !is_request_certain(walk, FileType::kRegular) ||
+         (!is_request_certain(walk, FileType::kCharacterDevice) && nodes_.may_have_special_entry(link));
 }
 
 // Returns the reply to the getattr of the walk's directory.

@@ -225,6 +225,7 @@ WalkTracker::LookupPlan WalkTracker::begin_lookup(Thread thread, const Link& lin
   if (state == nullptr) return {};
   Walk& walk = state->walk;
   walk.has_deferred_refusal = false;
+  walk.has_missed_validation = needs_early_validation(walk);
   // The kernel repeats a lookup that has invalidated a cached name.
   if (walk.stage == Stage::kEntered && walk.parent_node_id == thread.node_id &&
       walk.steps.back().name == link.name) {
@@ -256,16 +257,20 @@ WalkTracker::LookupPlan WalkTracker::begin_lookup(Thread thread, const Link& lin
 }
 
 void WalkTracker::finish_lookup(Thread thread, std::string_view name, Result<InodeReply>& reply) {
-  if (client_.get_namespace().get_leases().is_enabled()) return;
   const NodeLink link{thread.node_id, name};
-  created_files_.erase(link);
-  // The kernel then walks the link's target, which is not in the call.
-  if (reply && reply->attributes.type == FileType::kSymlink)
-    get_state(thread.id).next_exclusion = Exclusion::kSymlink;
   ThreadState* state = find_state(thread.id);
   const bool is_known_read =
       state != nullptr && state->walk.stage != Stage::kUnknown && !changes_name(state->walk.call.kind);
-  if (reply || !is_known_read) nodes_.record_name(link);
+  const bool may_seem_absent =
+      reply.has_error_code(ErrorCode::kNotFound) || reply.has_error_code(ErrorCode::kStalePath);
+  if (reply || (may_seem_absent && !is_known_read)) nodes_.record_name(link);
+  if (client_.get_namespace().get_leases().is_enabled()) return;
+  created_files_.erase(link);
+  // The kernel then walks the link's target, which is not in the call.
+  if (reply && reply->attributes.type == FileType::kSymlink) {
+    state = &get_state(thread.id);
+    state->next_exclusion = Exclusion::kSymlink;
+  }
   if (state == nullptr) return;
   Walk& walk = state->walk;
   // After another error of a revalidation, the kernel looks the name up again in the same directory.

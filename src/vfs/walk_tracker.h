@@ -67,6 +67,9 @@ class WalkTracker {
   // finish_lookup() with kStalePath, call this with the present inode of the name. If it returns true, reply
   // with that inode. The call's next request then gets the error.
   bool defer_refusal(Thread thread, std::string_view name, const Attributes& attributes);
+  // True if another thread may have given the kernel an entry of the name since the getattr of its directory,
+  // so that the present lookup has neither a validated path nor a request that could take its refusal.
+  bool has_missed_validation(pid_t thread_id) { return get_state(thread_id).walk.has_missed_validation; }
   // Call it for each readlink. Returns the deferred error.
   Task<Status> take_refusal(pid_t thread_id);
   // Call it with the attributes that a shard has returned for an ACL. Returns kStalePath if the kernel must
@@ -131,6 +134,7 @@ class WalkTracker {
     std::vector<PathStep> steps;
     bool needs_validation = false;  // A reply came from memory, and no shard has confirmed `steps` since.
     bool has_deferred_refusal = false;
+    bool has_missed_validation = false;
     std::vector<PathStep> validated_steps;  // By validate_steps().
 
     std::optional<RenameSource> source;  // Until its lookup.

@@ -3,14 +3,15 @@
 import contextlib
 import errno
 import os
+import stat
 import subprocess
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from acl_support import set_acl
-from known_issues import check_outcome, mark_known_issue
 from mount_support import open_descriptor, requires_root
 from test_mount_permission_changes import USER_ID, switch_user
 
@@ -104,17 +105,93 @@ def test_chmod_of_an_ancestor_keeps_the_path_of_an_open_file(directories):
         assert os.readlink(f"/proc/self/fd/{descriptor}") == str(path)
 
 
-@mark_known_issue("a failed lookup invalidates a valid entry", is_deterministic=False)
-def test_refused_open_keeps_the_path_of_a_symbolic_link(directories, monkeypatch):
-    monkeypatch.chdir(directories[0])
-    path = Path("project/job/link")
+@pytest.mark.parametrize("mount_index", [0, 1], ids=["noleases", "leases"])
+@pytest.mark.parametrize("is_device", [False, True], ids=["symbolic link", "device"])
+@pytest.mark.parametrize("is_renamed", [False, True], ids=["created", "renamed"])
+@pytest.mark.parametrize("mode", [0o775, 0o700], ids=oct)
+def test_refused_open_keeps_the_path_of_a_special_file(
+    directories, monkeypatch, mount_index, is_device, is_renamed, mode
+):
+    monkeypatch.chdir(directories[mount_index])
+    path = Path("project/job/special")
     path.parent.mkdir(parents=True)
-    path.symlink_to("target")
-    with open_descriptor(path, os.O_PATH | os.O_NOFOLLOW) as descriptor:
-        path.lstat()
-        (directories[1] / "project").chmod(0o775)
-        assert call_as_user(make_open_call(os.O_RDONLY | os.O_NOFOLLOW), str(path)) == errno.ELOOP
-        check_outcome(os.readlink(f"/proc/self/fd/{descriptor}"), str(directories[0] / path))
+    created_path = path.with_name("temporary") if is_renamed else path
+    if is_device:
+        os.mknod(created_path, stat.S_IFCHR | 0o600, os.makedev(1, 3))
+    else:
+        created_path.symlink_to("target")
+    with open_descriptor(created_path, os.O_PATH | os.O_NOFOLLOW) as descriptor:
+        created_path.rename(path)
+        path.parent.stat()
+        (directories[1 - mount_index] / "project").chmod(mode)
+        expected_error_number = errno.EACCES if is_device or mode == 0o700 else errno.ELOOP
+        assert call_as_user(make_open_call(os.O_RDONLY | os.O_NOFOLLOW), str(path)) == expected_error_number
+        assert os.readlink(f"/proc/self/fd/{descriptor}") == str(directories[mount_index] / path)
+
+
+@pytest.mark.parametrize("options", ["noleases", "leases"])
+def test_refusal_of_a_user_key_keeps_the_entry(shared_cluster, directories, tmp_path, monkeypatch, options):
+    key_path, job = tmp_path / "key.toml", directories[0] / "job"
+    shared_cluster.run("key", "create", "--config", shared_cluster.directory / "node.toml", "--role", "user",
+                       "--uid", USER_ID, "--gid", USER_ID, key_path)
+    job.mkdir()
+    (job / "file").touch()
+    mount_point = shared_cluster.mount("--config", key_path, "-o", options)
+    monkeypatch.chdir(mount_point)
+    path = Path(directories[0].name, "job/file")
+    with open_descriptor(path, os.O_PATH) as descriptor:
+        path.stat()
+        job.chmod(0o700)
+        assert call_as_user(os.stat, str(path)) in (errno.EACCES, errno.ENOMEM)
+        assert call_as_user(os.stat, str(path)) == errno.EACCES
+        with pytest.raises(OSError):
+            path.stat()  # The kernel's check admits root, so the shard refuses the lookup.
+        assert os.readlink(f"/proc/self/fd/{descriptor}") == str(mount_point / path)
+
+
+@pytest.mark.parametrize("options", ["noleases", "leases"])
+def test_refused_mkdir_keeps_the_entry_of_another_thread(start_cluster, monkeypatch, options):
+    cluster = start_cluster(storage_count=1)
+    mount_point, other_mount_point = cluster.mount("-o", options), cluster.mount()
+    monkeypatch.chdir(mount_point)
+    path = Path("project/job/new")
+    path.parent.mkdir(parents=True)
+    with open_descriptor(path.parent, os.O_RDONLY) as directory, ThreadPoolExecutor(3) as executor:
+        (other_mount_point / "project").chmod(0o775)
+        cluster.run_local("pause", "meta-0")
+        # The first call holds the directory's lock, so the others wait between their getattr and lookup.
+        results = []
+        for call in (lambda: os.mkdir("other", dir_fd=directory),
+                     lambda: os.open(path.name, os.O_WRONLY | os.O_CREAT, dir_fd=directory), path.mkdir):
+            results.append(executor.submit(call))
+            time.sleep(0.2)
+        cluster.run_local("resume", "meta-0")
+        if isinstance(results[1].exception(), IsADirectoryError):
+            pytest.skip("mkdir was scheduled before the create")
+        with open(results[1].result(), "wb") as file:
+            assert isinstance(results[2].exception(), FileExistsError)
+            assert os.readlink(f"/proc/self/fd/{file.fileno()}") == str(mount_point / path)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("options", ["noleases", "leases"])
+def test_lookup_in_an_outage_keeps_a_bind_mount(start_cluster, monkeypatch, options):
+    cluster = start_cluster(storage_count=1)
+    monkeypatch.chdir(cluster.mount("-o", options))
+    path = Path("project/job")
+    path.mkdir(parents=True)
+    script = 'mount --bind "$1" "$1"; test -e "$1"; echo; read line; grep -c "/$1 " /proc/self/mountinfo'
+    with start_in_mount_namespace(script, path) as container:
+        for _ in range(2):
+            path.stat()
+        cluster.run_local("kill", "meta-0")
+        # A lease could answer the stat of `path`.
+        with ThreadPoolExecutor(1) as executor:
+            error = executor.submit(os.stat, path if options == "noleases" else path / "absent").exception()
+        cluster.run_local("start", "meta-0")
+        assert container.communicate("\n")[0] == "1\n"
+        # With leases, the getattr of a directory can fail first, which invalidates nothing.
+        assert error.errno == errno.ENOMEM or (options == "leases" and error.errno == errno.EIO)
 
 
 def test_acl_of_a_replaced_directory_denies_no_caller(directories, monkeypatch):

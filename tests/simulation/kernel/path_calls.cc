@@ -228,7 +228,7 @@ Task<Result<File>> Thread::try_open(const std::string& path, int flags, uint32_t
 Task<Result<bool>> Thread::look_up_or_create(const Name& name, int flags, uint32_t mode, File& file) {
   Inode& directory = *name.parent->inode;
   const Semaphore::Permit lock = co_await directory.lock_exclusive();
-  file.entry = co_await revalidate_entry(name);
+  RIDGE_CO_ASSIGN(file.entry, co_await revalidate_entry(name));
   if (file.entry) co_return false;
   const Status permission = co_await check_permission(directory, W_OK | X_OK);
   RIDGE_CO_ASSIGN(file.entry, co_await send_lookup(name));

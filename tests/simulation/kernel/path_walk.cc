@@ -1,4 +1,5 @@
 #include <absl/strings/str_split.h>
+#include <gtest/gtest.h>
 
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
@@ -13,6 +14,7 @@ Task<Result<Reply>> Thread::wait_for_reply(NodeId node_id, Connection::StartFunc
   is_preempted_ = true;
   co_await sleep_for(kernel_.draw_wake_up_delay());
   is_preempted_ = false;
+  last_error_number_ = reply.error_number;
   if (reply.error_number == ENOSYS) co_return Error{ErrorCode::kUnsupported, "the mount's reply is ENOSYS"};
   if (reply.error_number != 0) co_return make_system_error(reply.error_number, "the mount's reply");
   co_return reply;
@@ -55,13 +57,16 @@ Task<Status> Thread::check_permission(Inode& inode, uint32_t mask) {
   co_return make_system_error(EACCES, "the kernel's check");
 }
 
-// fuse_dentry_revalidate(). Any error only invalidates the entry.
-Task<std::shared_ptr<Entry>> Thread::revalidate_entry(const Name& name) {
+// fuse_dentry_revalidate(). ENOMEM and EINTR fail the call. Any other error only invalidates the entry.
+Task<Result<std::shared_ptr<Entry>>> Thread::revalidate_entry(const Name& name) {
   std::shared_ptr<Entry> entry = kernel_.cache.find_entry(*name.parent, name.name);
   if (!entry || entry->inode->is_permanent || may_use_cache(name, entry->expiry_time)) co_return entry;
   const uint64_t version = kernel_.cache.get_version();
   const Result<Reply> reply =
       co_await send_request(*name.parent->inode, &Dispatcher::start_lookup, name.name.c_str());
+  if (last_error_number_ == ENOMEM || last_error_number_ == EINTR) co_return reply.error();
+  EXPECT_TRUE(last_error_number_ != EIO && last_error_number_ != EACCES)
+      << "a failed lookup invalidates the entry " << name.name << ": " << reply.error().message;
   if (reply && reply->node_id == entry->inode->node_id) {
     co_await kernel_.cache.add_inode(*reply, version);
     entry->expiry_time = kernel_.cache.start_timeout(reply->name_timeout);
@@ -71,7 +76,7 @@ Task<std::shared_ptr<Entry>> Thread::revalidate_entry(const Name& name) {
   kernel_.cache.invalidate_entry(*entry);
   entry.reset();
   kernel_.cache.evict_inodes();
-  co_return nullptr;
+  co_return entry;
 }
 
 Task<Result<std::shared_ptr<Entry>>> Thread::add_entry(const Name& name, const Reply& reply,
@@ -112,7 +117,8 @@ Task<Result<std::shared_ptr<Entry>>> Thread::look_up_locked(const Name& name) {
     while (cache.running_lookups.contains({name.parent->inode->node_id, name.name}))
       co_await cache.lookup_finished.wait();
     if (!cache.find_entry(*name.parent, name.name)) co_return co_await send_lookup(name);
-    if (std::shared_ptr<Entry> entry = co_await revalidate_entry(name)) co_return entry;
+    RIDGE_CO_ASSIGN(std::shared_ptr<Entry> entry, co_await revalidate_entry(name));
+    if (entry) co_return entry;
   }
 }
 
@@ -120,7 +126,7 @@ Task<Result<std::shared_ptr<Entry>>> Thread::look_up_locked(const Name& name) {
 Task<Result<std::shared_ptr<Entry>>> Thread::look_up_name(const Name& name) {
   if (name.name.empty() || name.name == ".") co_return name.parent;
   if (is_cached_as_absent(name)) co_return make_system_error(ENOENT, name.name);
-  std::shared_ptr<Entry> entry = co_await revalidate_entry(name);
+  RIDGE_CO_ASSIGN(std::shared_ptr<Entry> entry, co_await revalidate_entry(name));
   if (entry) co_return entry;
   const Semaphore::Permit lock = co_await name.parent->inode->lock_shared();
   RIDGE_CO_ASSIGN(entry, co_await look_up_locked(name));

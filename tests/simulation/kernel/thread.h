@@ -99,7 +99,7 @@ class Thread {
   bool is_cached_as_absent(const Name& name) const;
   Task<Status> check_permission(Inode& inode, uint32_t mask);
   // These three return null if the name is absent. The last two need the directory's lock.
-  Task<std::shared_ptr<Entry>> revalidate_entry(const Name& name);
+  Task<Result<std::shared_ptr<Entry>>> revalidate_entry(const Name& name);
   Task<Result<std::shared_ptr<Entry>>> send_lookup(const Name& name);
   Task<Result<std::shared_ptr<Entry>>> look_up_locked(const Name& name);
   Task<Result<std::shared_ptr<Entry>>> look_up_name(const Name& name);
@@ -130,6 +130,7 @@ class Thread {
   uint32_t user_id_ = 0;
   SystemCall call_;
   bool is_preempted_ = false;
+  int last_error_number_ = 0;  // Of the last reply. No ErrorCode represents ENOMEM.
   bool may_retry_ = false;
   bool is_retry_ = false;  // LOOKUP_REVAL.
 };
