@@ -49,7 +49,7 @@ were checked only by the existing `test_failure_detection.py`.
 2. **`stat` returns an old size while the same mount resizes the file.** Two processes extended a file with `fallocate` in a
    loop. After another mount's extension had returned, `fstat` missed it in 91 of 211 calls, and in 810 of 1,623 on a
    write-only descriptor. A truncation that waits for a paused mount shows it too, also with `-o noleases`. `pread` and the mode were
-   current. After e5c388b it missed 0 of 378 and 0 of 352. [mount.md](../docs/mount.md#calls-that-use-the-kernels-cache) states the cases that remain.
+   current. After e5c388b it missed 0 of 378 and 0 of 352. [mount.md](../docs/consistency.md#calls-that-use-the-kernels-cache) states the cases that remain.
 
 Both were traced from two anomalies in the first lease history, which had 282,707 operations. Its other reports were an error of the
 checker, which counted a mount's reads of its own buffered writes as saved.

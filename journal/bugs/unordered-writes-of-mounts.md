@@ -8,7 +8,7 @@
 
 **Cause:** these libraries rely on POSIX's order of calls that have returned. A write stayed in its mount's buffer, and the later save won.
 
-**Fix:** [write claims](../../docs/namespace.md#write-claims), which use the recalls of content leases.
+**Fix:** [write claims](../../docs/leases.md#range-leases), which use the recalls of content leases.
 
 **Incomplete at first:** a second tester showed that `truncate` by path and appends recalled nothing, and that a resumed mount used its expired claim on the whole file.
 Letting an only writer buffer after 3 s of an outage failed too: a third tester lost a synced write just after a partition. Its calls now wait for the shard.
@@ -43,7 +43,7 @@ file while it has a record. A buffer with an unclaimed write is never trimmed. W
 **Tests:** `test_later_write_replaces_the_unsaved_write_of_a_paused_mount`, `test_resumed_mount_saves_its_other_bytes_and_its_later_writes`, and
 the simulated `WriteClaiming.WritesBeforeDuringAndAfterAPauseTakeEffectInTheirOrder`. All three failed without the fix.
 
-**Open:** [the remaining cases](../../docs/namespace.md#write-claims). The record is only in the leader's memory, and ends with the session. Storing it would make claims
+**Open:** [the remaining cases](../../docs/leases.md#range-leases). The record is only in the leader's memory, and ends with the session. Storing it would make claims
 log writes, because a record that misses a later claim discards a write that must win. A truncation's request looks like that of a read. Neither change was tried.
 
 **A tester of that fix** found that dropping bytes could split a buffer into more ranges than a layer holds, which failed the whole save. Such a buffer is now saved whole
