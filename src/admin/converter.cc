@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "admin/conversion.h"
 #include "cluster/target_states.h"
 
 namespace ridge {
@@ -66,8 +65,7 @@ class Converter {
         RIDGE_CO_ASSIGN(claims_, co_await admission_.claim_space(fetcher_, inode_id_, layout, plan.additions,
                                                                  plan.removals));
       }
-      MirrorChange change =
-          plan.incremental_step.value_or((plan.additions.empty() ? plan.removals : plan.additions).front());
+      MirrorChange change = plan.get_next_step();
       const bool is_removal = change.action == MirrorAction::kDelete;
       change.expected_mirrors = get_mirror_set(layout);
       Task<Status> step = is_removal ? apply_removal(change) : apply_addition(change);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/namespace/shard_caller.h"
+#include "cluster/conversion_plan.h"
 #include "protocol/mirror_messages.h"
 
 namespace ridge {
@@ -49,13 +50,6 @@ struct VerifyFinding {
 struct VerifyReport {
   std::vector<VerifyFinding> findings;       // Empty if the mirrors that are current are intact and agree.
   std::vector<MirrorId> skipped_mirror_ids;  // They are not current.
-};
-
-struct ConversionOptions {
-  bool is_dry_run = false;
-  bool should_keep_sync_mode = false;
-  bool should_keep_pools = false;    // Those of the first data mirrors. Further ones join the last.
-  bool should_keep_mirrors = false;  // Their number and parity, as get_file_policy() describes them.
 };
 
 // Operator functions on single regular files. Run thousands of calls concurrently: they batch by shard. A

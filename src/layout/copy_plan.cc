@@ -8,6 +8,7 @@
 #include "layout/layer_ranges.h"
 #include "layout/merge_rule.h"
 #include "layout/placement.h"
+#include "layout/pools.h"
 
 namespace ridge {
 namespace {
@@ -22,11 +23,31 @@ struct Participant {
 
 using Participants = absl::InlinedVector<Participant, 4>;
 
+// True if a conversion will delete `mirror` once a mirror in another pool is in sync.
+bool is_leaving_pool(const FileLayout& layout, const Mirror& mirror) {
+  const Mirror* replacement = find_mirror(layout, mirror.replacement_id);
+  return replacement != nullptr && !is_mirror_nosync(layout, *replacement) &&
+         get_mirror_pool(layout, *replacement) != mirror.pool_id;
+}
+
+// The mirrors that leave their pool must need no space in it. They stay aligned with each other, so they are
+// merged only if one of them is stale or has too many layers.
+bool can_skip_leaving_mirrors(const FileLayout& layout, const Chunk& chunk) {
+  return std::ranges::all_of(layout.mirrors, [&](const Mirror& mirror) {
+    if (!is_leaving_pool(layout, mirror)) return true;
+    const Mirror* parity = find_parity_mirror(layout, mirror.id);
+    return is_current_in_chunk(chunk, parity != nullptr ? *parity : mirror) &&
+           !is_merge_urgent(*find_copy(chunk, mirror.id));
+  });
+}
+
 // A merge changes no mirror's state, so a current copy takes part even if it is out of scope.
-Participants list_participants(const FileLayout& layout, const Chunk& chunk, const ResyncScope& scope) {
+Participants list_participants(const FileLayout& layout, const Chunk& chunk, const ResyncScope& scope,
+                               bool should_fold) {
   Participants participants;
+  const bool should_skip_leaving = !should_fold && can_skip_leaving_mirrors(layout, chunk);
   for (const Mirror& mirror : layout.mirrors) {
-    if (mirror.kind != MirrorKind::kData) continue;
+    if (mirror.kind != MirrorKind::kData || (should_skip_leaving && is_leaving_pool(layout, mirror))) continue;
     const bool is_current = is_current_in_chunk(chunk, mirror);
     const Mirror* parity = find_parity_mirror(layout, mirror.id);
     const bool is_parity_in_scope = parity != nullptr && is_mirror_in_scope(layout, *parity, scope);
@@ -154,7 +175,7 @@ ResyncPlan plan_copies(const FileLayout& layout, const Chunk& chunk, const Clust
   ResyncPlan plan;
   const bool should_fold = should_rewrite || scope.should_fold;
   if (scope.is_repair_only && !should_fold) return plan;
-  const Participants participants = list_participants(layout, chunk, scope);
+  const Participants participants = list_participants(layout, chunk, scope, should_fold);
   const auto* first_current = std::ranges::find_if(participants, &Participant::is_current);
   const ChunkCopy& source =
       first_current != participants.end() ? *first_current->copy : get_current_copy(chunk);

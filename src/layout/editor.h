@@ -128,9 +128,12 @@ class LayoutEditor {
 
   // Mirrors. Refusals are kRefused, and say why and what to do.
 
-  // Adds `count` data mirrors, each with parity if `geometry` has any.
-  Status add_data_mirrors(uint32_t count, Geometry geometry, PoolId pool_id = kDefaultPool);
-  Status add_parity_mirror(MirrorId source_mirror_id, Geometry geometry);
+  // Adds `count` data mirrors, each with parity if `geometry` has any. The mirrors `replaced_ids` get the
+  // new ones as Mirror::replacement_id, in turn.
+  Status add_data_mirrors(uint32_t count, Geometry geometry, PoolId pool_id = kDefaultPool,
+                          std::span<const MirrorId> replaced_ids = {});
+  Status add_parity_mirror(MirrorId source_mirror_id, Geometry geometry,
+                           std::span<const MirrorId> replaced_ids = {});
   Status set_mirror_flags(MirrorId mirror_id, MirrorFlagChange change);
   void set_sync_mode(SyncMode sync_mode);
   // `unconfirmed_mirror_ids` are the data mirrors with a blob that its target did not confirm. The caller

@@ -24,6 +24,17 @@ void append_parity_mirror(FileLayout& layout, MirrorId source_mirror_id, Geometr
                 {.kind = MirrorKind::kParity, .source_mirror_id = source_mirror_id, .geometry = geometry});
 }
 
+// The replacements are the `count` mirrors from `first_id` on.
+void assign_replacements(FileLayout& layout, std::span<const MirrorId> replaced_ids, uint32_t first_id,
+                         uint32_t count) {
+  uint32_t index = 0;
+  for (Mirror& mirror : layout.mirrors) {
+    if (mirror.kind == MirrorKind::kData && to_integer(mirror.id) < first_id &&
+        std::ranges::count(replaced_ids, mirror.id) > 0)
+      mirror.replacement_id = MirrorId{first_id + index++ % count};
+  }
+}
+
 // Refuses the removal of a mirror that holds or protects the contents from before an open with O_TRUNC, if
 // fewer than `min_copy_count` data mirrors would hold them.
 Status check_retained_copy_count(const FileLayout& layout, MirrorId mirror_id, size_t min_copy_count) {
@@ -96,7 +107,7 @@ Status LayoutEditor::change_mirrors(FileLayout changed_layout, PoolId changed_po
   return {};
 }
 
-Status LayoutEditor::add_data_mirrors(uint32_t count, Geometry geometry, PoolId pool_id) {
+Status LayoutEditor::add_data_mirrors(uint32_t count, Geometry geometry, PoolId pool_id, std::span<const MirrorId> replaced_ids) {
   RIDGE_TRY(validate_geometry(geometry));
   if (count == 0) return {};
   const auto old_count =
@@ -110,10 +121,11 @@ Status LayoutEditor::add_data_mirrors(uint32_t count, Geometry geometry, PoolId 
   for (uint32_t index = 0; geometry.has_parity() && index < count; ++index) {
     append_parity_mirror(changed_layout, MirrorId{layout_.next_mirror_id + index}, geometry);
   }
+  assign_replacements(changed_layout, replaced_ids, layout_.next_mirror_id, count);
   return change_mirrors(std::move(changed_layout), pool_id);
 }
 
-Status LayoutEditor::add_parity_mirror(MirrorId source_mirror_id, Geometry geometry) {
+Status LayoutEditor::add_parity_mirror(MirrorId source_mirror_id, Geometry geometry, std::span<const MirrorId> replaced_ids) {
   if (!geometry.has_parity())
     return make_error(ErrorCode::kInvalidArgument, "a parity mirror needs a geometry K+P");
   RIDGE_TRY(validate_geometry(geometry));
@@ -128,6 +140,7 @@ Status LayoutEditor::add_parity_mirror(MirrorId source_mirror_id, Geometry geome
   }
   FileLayout changed_layout = layout_;
   append_parity_mirror(changed_layout, source_mirror_id, geometry);
+  assign_replacements(changed_layout, replaced_ids, layout_.next_mirror_id, 1);
   return change_mirrors(std::move(changed_layout), source->pool_id);
 }
 

@@ -30,6 +30,8 @@ struct Mirror {
   MirrorId source_mirror_id{};       // Parity only.
   Geometry geometry;                 // Parity only.
   PoolId pool_id{};                  // Data only: parity is in the pool of its source.
+  // Data only: the mirror that a conversion has added, and after whose resync it deletes this one.
+  MirrorId replacement_id{};
 
   bool operator==(const Mirror&) const = default;
 };

@@ -64,6 +64,8 @@ struct MirrorChange {
   // readable. Otherwise none has to be.
   bool is_rollback = false;
   std::optional<PoolId> pool_id;  // Of added data mirrors. The default is that of the file's first mirror.
+  // For an addition: the data mirrors that its conversion deletes afterwards. See Mirror::replacement_id.
+  std::vector<MirrorId> replaced_mirror_ids;
 };
 
 struct ChangeMirrorsReply {

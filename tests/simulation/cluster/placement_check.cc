@@ -42,8 +42,6 @@ class PlacementCheck {
                                &PlacementCheck::check_full_pool};
     std::ranges::shuffle(steps, get_runtime().get_random());
     steps.resize(2);
-    // The other steps need space to merge the layers of any file.
-    if (steps.front() == &PlacementCheck::check_full_pool) std::ranges::reverse(steps);
     steps.insert(steps.begin(), &PlacementCheck::check_writes);
     for (const Step step : steps) {
       co_await (this->*step)();

@@ -106,12 +106,12 @@ Status apply_change(LayoutEditor& editor, const FileLayout& layout, const Mirror
   const PoolId pool_id = change.pool_id.value_or(layout.mirrors.front().pool_id);
   switch (change.action) {
     case MirrorAction::kAddDataMirrors:
-      return editor.add_data_mirrors(change.count, change.geometry, pool_id);
+      return editor.add_data_mirrors(change.count, change.geometry, pool_id, change.replaced_mirror_ids);
     case MirrorAction::kExtendToTotal:
       return editor.add_data_mirrors(change.count - std::min(change.count, data_mirror_count),
                                      change.geometry, pool_id);
     case MirrorAction::kAddParity:
-      return editor.add_parity_mirror(change.mirror_id, change.geometry);
+      return editor.add_parity_mirror(change.mirror_id, change.geometry, change.replaced_mirror_ids);
     case MirrorAction::kSetFlags:
       return editor.set_mirror_flags(change.mirror_id, change.flags);
     case MirrorAction::kDelete:

@@ -1,4 +1,4 @@
-#include "admin/conversion.h"
+#include "cluster/conversion_plan.h"
 
 #include <algorithm>
 #include <span>
@@ -24,6 +24,10 @@ MirrorChange make_removal(MirrorId mirror_id) {
 }
 
 bool is_converted(const Mirror& mirror) { return mirror.kind == MirrorKind::kData && !mirror.is_nosync; }
+
+bool is_being_replaced(const FileLayout& layout, const Mirror& mirror) {
+  return find_mirror(layout, mirror.replacement_id) != nullptr;
+}
 
 Geometry get_synchronized_geometry(const FileLayout& layout, MirrorId mirror_id) {
   const Mirror* parity = find_parity_mirror(layout, mirror_id);
@@ -82,6 +86,21 @@ bool has_enough_redundancy(const FileLayout& layout, const ConversionGoal& goal)
     return std::ranges::mismatch(required_counts, counts, std::less_equal()).in1 == required_counts.end();
   };
   return is_covered(goal.initial_parity_counts) || is_covered(final_counts);
+}
+
+// Gives each data mirror that `plan` removes to an addition, if possible to its own new mirror with the same
+// parity. The mirrors of an interrupted conversion then still tell the count and parity from before it.
+void assign_replaced_mirrors(const FileLayout& layout, ConversionPlan& plan) {
+  if (plan.additions.empty()) return;
+  for (const MirrorChange& removal : plan.removals) {
+    const Mirror& mirror = *find_mirror(layout, removal.mirror_id);
+    if (mirror.kind != MirrorKind::kData || is_being_replaced(layout, mirror)) continue;
+    const auto get_rank = [&](const MirrorChange& addition) {
+      return std::pair(addition.replaced_mirror_ids.size() >= addition.count,
+                       addition.geometry != get_synchronized_geometry(layout, mirror.id));
+    };
+    std::ranges::min_element(plan.additions, {}, get_rank)->replaced_mirror_ids.push_back(mirror.id);
+  }
 }
 
 Result<ConversionPlan> list_changes(const FileLayout& layout, const ConversionGoal& goal) {
@@ -144,6 +163,7 @@ Result<ConversionPlan> list_changes(const FileLayout& layout, const ConversionGo
                               .geometry = first.geometry,
                               .pool_id = first.pool_id});
   }
+  assign_replaced_mirrors(layout, plan);
   if (goal.sync_mode && layout.sync_mode != *goal.sync_mode)
     plan.additions.push_back({.action = MirrorAction::kSetSyncMode, .sync_mode = *goal.sync_mode});
   return plan;
@@ -153,6 +173,7 @@ Result<ConversionPlan> list_changes(const FileLayout& layout, const ConversionGo
 std::optional<MirrorChange> choose_incremental_step(const FileLayout& layout, const ConversionPlan& plan,
                                                     const ConversionGoal& goal, const ClusterMap& map) {
   for (MirrorChange addition : plan.additions) {
+    if (addition.count > 1 && addition.replaced_mirror_ids.size() > 1) addition.replaced_mirror_ids.resize(1);
     addition.count = std::min(addition.count, 1U);
     if (addition.action != MirrorAction::kSetSyncMode &&
         can_place_additions(layout, std::span(&addition, 1), map))
@@ -195,8 +216,11 @@ Result<std::vector<ConversionGoal::DataMirror>> assign_pools(FileLayout layout, 
 
 }  // namespace
 
-Result<ConversionGoal> make_conversion_goal(const FileLayout& layout, Policy policy,
+Result<ConversionGoal> make_conversion_goal(FileLayout layout, Policy policy,
                                             const ConversionOptions& options, const ClusterMap& map) {
+  for (const Mirror& mirror : std::vector(layout.mirrors)) {
+    if (is_converted(mirror) && is_being_replaced(layout, mirror)) remove_mirror(layout, mirror.replacement_id);
+  }
   ConversionGoal goal{.initial_parity_counts = list_parity_counts(layout)};
   if (!options.should_keep_sync_mode) goal.sync_mode = policy.sync_mode;
   if (options.should_keep_mirrors) {

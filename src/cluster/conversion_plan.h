@@ -1,14 +1,22 @@
 #pragma once
 
+// The steps of a conversion, for `ridge mirror convert` and for lifecycle rules.
+
 #include <optional>
 #include <vector>
 
-#include "admin/file_admin.h"
 #include "layout/cluster_map.h"
 #include "layout/file_layout.h"
 #include "protocol/mirror_messages.h"
 
 namespace ridge {
+
+struct ConversionOptions {
+  bool is_dry_run = false;
+  bool should_keep_sync_mode = false;
+  bool should_keep_pools = false;    // Those of the first data mirrors. Further ones join the last.
+  bool should_keep_mirrors = false;  // Their number and parity.
+};
 
 // The mirrors without nosync that a conversion gives a file.
 struct ConversionGoal {
@@ -29,10 +37,17 @@ struct ConversionPlan {
   // Set if the old and the new mirrors cannot be placed together, but can replace each other one at a time.
   // It is the next step: a single addition, or a removal that is already safe.
   std::optional<MirrorChange> incremental_step;
+
+  bool empty() const { return additions.empty() && removals.empty(); }
+  // The plan is not empty.
+  const MirrorChange& get_next_step() const {
+    return incremental_step ? *incremental_step : (additions.empty() ? removals : additions).front();
+  }
 };
 
-// Takes the settings that `options` keep from `layout`. Returns kRefused if the goal cannot be placed.
-Result<ConversionGoal> make_conversion_goal(const FileLayout& layout, Policy policy,
+// Takes the settings that `options` keep from `layout`, without the mirrors that an unfinished conversion has
+// added. Returns kRefused if the goal cannot be placed.
+Result<ConversionGoal> make_conversion_goal(FileLayout layout, Policy policy,
                                             const ConversionOptions& options, const ClusterMap& map);
 
 // Reuses the data mirrors that are in the pools of `goal` as far as it can, and leaves those with nosync
