@@ -143,6 +143,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [580](580-fair-queues.md) Fair queues, and scans that yield
 - [581](581-rate-limits.md) `ridge limit`
 - [590](590-trash.md) Trash
+- [610](610-lifecycle-rules.md) Lifecycle rules
 
 ## The mount
 

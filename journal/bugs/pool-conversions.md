@@ -22,5 +22,15 @@ and all pools together must hold the whole layout.
 
 The cost of the fixes was not measured.
 
-**Open: ENOSPC for a conversion out of a full pool.** If `placement_check.cc` may run `check_full_pool` before its other step, seed 28 of 300 fails with
-"no convergence of a conversion". By reading, `plan_copies` folds all current copies together, also those that the conversion will delete.
+**ENOSPC for a conversion out of a full pool.** With `check_full_pool` before the other step of `placement_check.cc`, seed 28 of 300 failed with
+"no convergence of a conversion". A new mirror gets one layer, and the current copies are kept aligned, so `plan_copies` also folded the patched copies that were about to be deleted.
+
+**A repeated `convert --pool` kept the mirrors of its first run.** Its layout looked like that of a file with mirrors in two pools.
+
+| Option | Verdict |
+| --- | --- |
+| Take a mirror that is in the named pool for the new one | Wrong for a file that really has a mirror in each pool, and must keep two |
+| Copy the layers one by one | Needs no space in the old pool, but keeps the patches and their small units on rotating disks |
+| `Mirror::replacement_id`, set in the transaction that adds the new mirror | Chosen for both. The goal ignores a replacement, and merges leave out a mirror that is replaced by one in another pool |
+
+Mirror ids are never reused, so nothing has to clear the field. `test_files_leave_a_full_pool` and `test_repeated_conversion_keeps_the_mirror_count` fail without it.

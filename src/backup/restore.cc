@@ -5,6 +5,7 @@
 #include "backup/verification.h"
 #include "meta/files/repair/map_tracker.h"
 #include "meta/files/totals.h"
+#include "meta/lifecycle/lifecycle_index.h"
 #include "meta/namespace/inode_allocator.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
@@ -144,6 +145,7 @@ void adapt_shard_keys(Transaction& transaction, const Incarnation& incarnation) 
   erase_prefix(transaction, make_key(KeyPrefix::kFileLock));
   erase_prefix(transaction, make_key(KeyPrefix::kExtended, ExtendedKey::kLockHolder));
   erase_prefix(transaction, make_key(KeyPrefix::kExtended, ExtendedKey::kTreeJob));
+  LifecycleIndex::record_restore(transaction);
   SessionTable::fence_lock_holders(transaction);
   MapTracker::schedule_full_verification(transaction);
   if (!incarnation.marker) {

@@ -10,6 +10,7 @@ void add_backup_command(CommandLine& command_line);
 void add_copy_command(CommandLine& command_line);
 void add_key_commands(CommandLine& command_line);
 void add_layout_commands(CommandLine& command_line);
+void add_lifecycle_commands(CommandLine& command_line);
 void add_listing_commands(CommandLine& command_line);
 void add_local_commands(CommandLine& command_line);
 void add_limit_commands(CommandLine& command_line);

@@ -99,6 +99,7 @@ int main(int argument_count, char** arguments) {
   add_mirror_commands(command_line);
   add_status_commands(command_line);
   add_quota_commands(command_line);
+  add_lifecycle_commands(command_line);
   add_top_command(command_line);
   add_server_commands(command_line);
   add_maintenance_commands(command_line);

@@ -48,6 +48,7 @@ std::string format_status(const Json& status) {
       "servers      {}; down: {}; failed: {}; slow: {}; half-connected: {}; in maintenance: {}\n{}"
       "metadata     down: {}; low on disk space: {}; shards that do not answer: {}\n"
       "space        {} of files, {} stored, {} available\n{}"
+      "lifecycle    {} files to convert, {} failing; {} converted, {} expired\n"
       "exposure     at most {:.1f}% of the losses of 6 servers at once lose a file; {} chunks are "
       "displaced\n",
       get_text("summary"), get_text("unprotected_file_count"), get_text("unprotected_bytes"),
@@ -58,6 +59,8 @@ std::string format_status(const Json& status) {
       get_text("half_connected_servers"), get_text("maintenance_servers"), disk_lines,
       get_text("down_meta_nodes"), get_text("low_space_meta_nodes"), get_text("unavailable_shards"),
       get_text("logical_bytes"), get_text("stored_bytes"), get_text("available_bytes"), pool_lines,
+      get_text("lifecycle_unconverted_file_count"), get_text("lifecycle_failing_file_count"),
+      get_text("lifecycle_converted_file_count"), get_text("lifecycle_expired_file_count"),
       100 * status.at("six_server_loss_probability").get<double>(), get_text("displaced_chunk_count"));
 }
 

@@ -225,7 +225,8 @@ void Client::add_policy_hint(const Attributes& directory) {
 Task<Result<FileContents>> Client::get_file(Credentials credentials, Link link, ByteRange range) {
   ClientContext& context = implementation_->context;
   range = intersect_range(range, kWholeFile);
-  const uint64_t chunk_count = range.begin < kChunkSize ? divide_rounding_up(range.end, kChunkSize) : 0;
+  // Only a lookup that asks for a chunk counts as a use of the file.
+  const uint64_t chunk_count = range.begin < kChunkSize ? divide_rounding_up(range.end, kChunkSize) : 1;
   const OpenOptions options{
       .access = kReadAccess,
       .chunk_limit = static_cast<uint32_t>(std::min<uint64_t>(chunk_count, kGetChunkLimit))};

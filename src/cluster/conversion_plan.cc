@@ -219,7 +219,8 @@ Result<std::vector<ConversionGoal::DataMirror>> assign_pools(FileLayout layout, 
 Result<ConversionGoal> make_conversion_goal(FileLayout layout, Policy policy,
                                             const ConversionOptions& options, const ClusterMap& map) {
   for (const Mirror& mirror : std::vector(layout.mirrors)) {
-    if (is_converted(mirror) && is_being_replaced(layout, mirror)) remove_mirror(layout, mirror.replacement_id);
+    if (is_converted(mirror) && is_being_replaced(layout, mirror))
+      remove_mirror(layout, mirror.replacement_id);
   }
   ConversionGoal goal{.initial_parity_counts = list_parity_counts(layout)};
   if (!options.should_keep_sync_mode) goal.sync_mode = policy.sync_mode;

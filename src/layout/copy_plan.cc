@@ -47,7 +47,8 @@ Participants list_participants(const FileLayout& layout, const Chunk& chunk, con
   Participants participants;
   const bool should_skip_leaving = !should_fold && can_skip_leaving_mirrors(layout, chunk);
   for (const Mirror& mirror : layout.mirrors) {
-    if (mirror.kind != MirrorKind::kData || (should_skip_leaving && is_leaving_pool(layout, mirror))) continue;
+    if (mirror.kind != MirrorKind::kData || (should_skip_leaving && is_leaving_pool(layout, mirror)))
+      continue;
     const bool is_current = is_current_in_chunk(chunk, mirror);
     const Mirror* parity = find_parity_mirror(layout, mirror.id);
     const bool is_parity_in_scope = parity != nullptr && is_mirror_in_scope(layout, *parity, scope);

@@ -3,8 +3,8 @@
 // The part of a resync plan that writes layers and parity.
 //
 // The placement rule compares layers of one generation. So the current copies of a chunk are kept aligned:
-// their layers have the same generations, and a merge covers the same layers in each. The copies that a conversion
-// moves to another pool are left out.
+// their layers have the same generations, and a merge covers the same layers in each. The copies that a
+// conversion moves to another pool are left out.
 
 #include "layout/resync_plan.h"
 

@@ -107,7 +107,8 @@ Status LayoutEditor::change_mirrors(FileLayout changed_layout, PoolId changed_po
   return {};
 }
 
-Status LayoutEditor::add_data_mirrors(uint32_t count, Geometry geometry, PoolId pool_id, std::span<const MirrorId> replaced_ids) {
+Status LayoutEditor::add_data_mirrors(uint32_t count, Geometry geometry, PoolId pool_id,
+                                      std::span<const MirrorId> replaced_ids) {
   RIDGE_TRY(validate_geometry(geometry));
   if (count == 0) return {};
   const auto old_count =
@@ -125,7 +126,8 @@ Status LayoutEditor::add_data_mirrors(uint32_t count, Geometry geometry, PoolId 
   return change_mirrors(std::move(changed_layout), pool_id);
 }
 
-Status LayoutEditor::add_parity_mirror(MirrorId source_mirror_id, Geometry geometry, std::span<const MirrorId> replaced_ids) {
+Status LayoutEditor::add_parity_mirror(MirrorId source_mirror_id, Geometry geometry,
+                                       std::span<const MirrorId> replaced_ids) {
   if (!geometry.has_parity())
     return make_error(ErrorCode::kInvalidArgument, "a parity mirror needs a geometry K+P");
   RIDGE_TRY(validate_geometry(geometry));

@@ -100,6 +100,22 @@ std::optional<AuditedOperation> describe_request(const SetQuotaRequest& request)
                           fmt::to_string(fmt::join(options, " ")), request.tree_id};
 }
 
+std::optional<AuditedOperation> describe_request(const SetLifecycleRuleRequest& request) {
+  if (request.is_dry_run) return std::nullopt;
+  if (!request.actions) return AuditedOperation{"lifecycle remove", "", request.directory_id};
+  AuditedOperation operation{"lifecycle set", "", request.directory_id};
+  const auto& [conversion, expiry_delay] = *request.actions;
+  if (expiry_delay) operation.arguments += fmt::format(" --expire-after {}s", to_seconds(*expiry_delay));
+  if (!conversion) return operation;
+  const Policy& policy = conversion->policy;
+  operation.arguments += fmt::format(" --convert-after {}s", to_seconds(conversion->delay));
+  if (!conversion->should_keep_mirrors)
+    operation.arguments +=
+        fmt::format(" -N {}{}", policy.data_mirror_count, format_parity_option(policy.geometry));
+  operation.pool_ids = policy.pool_ids;
+  return operation;
+}
+
 void AuditScope::append_record(Transaction& transaction, const Result<std::string>& result) const {
   AuditRecord record =
       make_audit_record(identity_, header_.credentials.user_id, operation_->action, operation_->arguments);

@@ -2,6 +2,7 @@
 
 #include "meta/shard.h"
 #include "protocol/failed_save_messages.h"
+#include "protocol/lifecycle_messages.h"
 #include "protocol/mirror_messages.h"
 #include "protocol/namespace_messages.h"
 #include "protocol/quota_messages.h"
@@ -25,6 +26,7 @@ std::optional<AuditedOperation> describe_request(const DismissFailedSaveRequest&
 std::optional<AuditedOperation> describe_request(const SetAttributesRequest& request);
 std::optional<AuditedOperation> describe_request(const CreateRequest& request);
 std::optional<AuditedOperation> describe_request(const SetQuotaRequest& request);
+std::optional<AuditedOperation> describe_request(const SetLifecycleRuleRequest& request);
 std::optional<AuditedOperation> describe_request(const SetTrashRetentionRequest& request);
 
 // While it exists, the transaction that stores the request's result also appends an audit record. So each

@@ -59,7 +59,7 @@ void InodeTable::store_layout(Transaction& transaction, const Inode& inode) {
 }
 
 void InodeTable::store(Transaction& transaction, const Inode& inode) {
-  if (change_observer_) change_observer_(inode.id, &inode);
+  for (const ChangeObserver& observer : change_observers_) observer(inode.id, &inode);
   store_layout(transaction, inode);
   if (!inode.directory) return;
   changed_directory_ids_.erase(inode.id);
@@ -69,7 +69,7 @@ void InodeTable::store(Transaction& transaction, const Inode& inode) {
 }
 
 void InodeTable::erase(Transaction& transaction, InodeId inode_id) {
-  if (change_observer_) change_observer_(inode_id, nullptr);
+  for (const ChangeObserver& observer : change_observers_) observer(inode_id, nullptr);
   leases_.recall_all_leases(inode_id);
   update_charge(transaction, inode_id, {});
   transaction.erase(make_inode_key(inode_id));

@@ -34,7 +34,7 @@ class InodeTable {
 
   explicit InodeTable(LeaseTable& leases) : leases_(leases) {}
 
-  void set_change_observer(ChangeObserver observer) { change_observer_ = std::move(observer); }
+  void add_change_observer(ChangeObserver observer) { change_observers_.push_back(std::move(observer)); }
   UsageLedger& get_ledger() { return ledger_; }
 
   // Returns kStaleHandle if the inode does not exist on this shard.
@@ -44,7 +44,7 @@ class InodeTable {
   void store(Transaction& transaction, const Inode& inode);
   // Saves store() a read. No inode may have had the id.
   void mark_as_new(InodeId inode_id) { last_charge_ = {inode_id, {}}; }
-  // store() for a file whose names and contents are unchanged. It does not call the observer.
+  // store() for a file whose names and contents are unchanged. It does not call the observers.
   void store_layout(Transaction& transaction, const Inode& inode);
   void erase(Transaction& transaction, InodeId inode_id);
   // Returns up to `limit` inodes of all types with an id in [first_id, end_id), in order. The page ends with
@@ -75,7 +75,7 @@ class InodeTable {
   Inode* find_cached_directory(Transaction& transaction, InodeId directory_id);
   void update_charge(Transaction& transaction, InodeId inode_id, const Charge& charge);
 
-  ChangeObserver change_observer_;
+  std::vector<ChangeObserver> change_observers_;
   LeaseTable& leases_;
   uint64_t version_ = 0;
   uint64_t committed_version_ = 0;

@@ -5,6 +5,7 @@
 #include "meta/ancestor_checker.h"
 #include "meta/audit_scope.h"
 #include "meta/intent_locks.h"
+#include "meta/lifecycle/lifecycle_index.h"
 #include "meta/lock_holders.h"
 #include "meta/path_validator.h"
 #include "meta/quota/quota_enforcer.h"
@@ -37,6 +38,7 @@ Shard::Shard(Leadership& leadership, ClusterConnection& connection, const ShardO
   leases_.set_release_hook([this] { intent_locks_->wake_waiters(); });
   add_session_end_hook([this](Transaction&, SessionId session_id) { leases_.end_session(session_id); });
   quotas_ = std::make_unique<QuotaEnforcer>(*this);
+  lifecycle_ = std::make_unique<LifecycleIndex>(*this);
 }
 
 Shard::~Shard() = default;

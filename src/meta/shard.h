@@ -28,6 +28,7 @@ namespace ridge {
 class AncestorChecker;
 class AuditScope;
 class IntentLocks;
+class LifecycleIndex;
 class LockHolders;
 class PathValidator;
 class QuotaEnforcer;
@@ -74,6 +75,7 @@ class Shard {
   FileReadTable& get_file_reads() { return file_reads_; }
   IntentLocks& get_intent_locks() { return *intent_locks_; }
   QuotaEnforcer& get_quotas() { return *quotas_; }
+  LifecycleIndex& get_lifecycle() { return *lifecycle_; }
   AuditLog& get_audit_log() { return audit_log_; }
   const CapabilityAuthority& get_capabilities() const { return capabilities_; }
   const ReceiptAuthority& get_receipts() const { return receipts_; }
@@ -180,6 +182,7 @@ class Shard {
   AuditLog audit_log_;
   absl::flat_hash_map<const RequestHeader*, const AuditScope*> audit_scopes_;
   std::unique_ptr<QuotaEnforcer> quotas_;
+  std::unique_ptr<LifecycleIndex> lifecycle_;
 };
 
 template <typename Reply>

@@ -7,6 +7,7 @@
 #include "meta/jobs/job_coordinator.h"
 #include "meta/jobs/step_runner.h"
 #include "meta/leases/range_lease_service.h"
+#include "meta/lifecycle/rule_service.h"
 #include "meta/namespace/namespace.h"
 #include "meta/request_scheduler.h"
 #include "meta/session_table.h"
@@ -51,6 +52,7 @@ class ShardService final : public LeaderService {
     service_.add_handler(this, &ShardService::handle_release_ranges);
     add_trash_handlers(service_, namespace_);
     trash_purger_.add_handlers(service_);
+    rule_service_.add_handlers(service_);
     leaders_[shard_.get_id()] = this;
     tasks_.spawn(handle_deferred_reports());
   }
@@ -166,6 +168,7 @@ class ShardService final : public LeaderService {
   TreeStepRunner step_runner_;
   TreeJobCoordinator job_coordinator_{namespace_};
   TrashPurger trash_purger_{namespace_};
+  LifecycleRuleService rule_service_{namespace_};
   RpcService service_;
   absl::btree_map<std::pair<SessionId, uint64_t>, DeferredReport>
       deferred_reports_;  // By session and key id.

@@ -79,6 +79,21 @@ struct OutageCounts {
   uint64_t unprotected_bytes = 0;
 };
 
+// What lifecycle rules have done, and still have to do.
+struct LifecycleCounts {
+  uint64_t unconverted_file_count = 0;  // Also those whose delay has not passed.
+  uint64_t failing_file_count = 0;      // Their last conversion or expiry failed.
+  uint64_t converted_file_count = 0;
+  uint64_t converted_bytes = 0;
+  uint64_t expired_file_count = 0;
+  uint64_t expired_bytes = 0;
+
+  void operator+=(const LifecycleCounts& other) {
+    boost::pfr::for_each_field(*this,
+                               [&](uint64_t& field, auto index) { field += boost::pfr::get<index>(other); });
+  }
+};
+
 struct ShardStatus {
   FileCounts counts;
   OutageCounts outage_counts;
@@ -87,6 +102,7 @@ struct ShardStatus {
   uint64_t open_grant_count = 0;
   uint64_t unchecked_target_count = 0;  // Their state changed, and their files are still being rechecked.
   Duration oldest_queue_age{};
+  LifecycleCounts lifecycle_counts;  // Of the present rules.
 };
 
 struct GetShardStatusRequest {

@@ -14,7 +14,8 @@ namespace ridge {
 // A job reports a directory that is further below its root as a failure.
 inline constexpr size_t kMaxTreeJobDepth = 4096;
 
-enum class TreeJobKind : uint8_t { kMeasure = 0, kRemove };
+// Only a shard starts kApplyRules.
+enum class TreeJobKind : uint8_t { kMeasure = 0, kRemove, kApplyRules };
 
 // A mutation. The job acts with the request's credentials.
 // Errors: kNotDirectory; kConflict if the root no longer has `link`.

@@ -193,6 +193,11 @@ Task<Status> describe_cluster(ClusterConnection& connection, const ClusterView& 
   object["pools"] = list_pool_rows(cluster);
   object["six_server_loss_probability"] = compute_loss_probability(cluster.map, policy, 6);
   object["displaced_chunk_count"] = counts.displaced_chunk_count;
+  const LifecycleCounts& lifecycle = status.lifecycle_counts;
+  object.update({{"lifecycle_unconverted_file_count", lifecycle.unconverted_file_count},
+                 {"lifecycle_failing_file_count", lifecycle.failing_file_count},
+                 {"lifecycle_converted_file_count", lifecycle.converted_file_count},
+                 {"lifecycle_expired_file_count", lifecycle.expired_file_count}});
   object["pending_deletion_count"] = counts.pending_deletion_count;
   object.update(describe_nodes(cluster));
   RIDGE_CO_ASSIGN(const ListMaintenanceReply maintenance,

@@ -251,3 +251,17 @@ def test_status_bounds_the_chance_of_a_loss(start_cluster):
     cluster.run("policy", "set", "ridge:/", "--ec", "2+2")
     # Of the 924 sets of 6 servers, 6 * 6 * 6 have two in each group.
     assert cluster.get_status()["six_server_loss_probability"] == pytest.approx(1 - 216 / 924)
+
+
+def test_repeated_conversion_keeps_the_mirror_count(cluster):
+    cluster.write_file("/a", CONTENTS)
+    cluster.wait_for_resync()
+    # The conversion cannot finish while it cannot read the file.
+    cluster.run_local("pause", *FLASH_SERVERS)
+    conversion = cluster.spawn("mirror", "convert", "--pool", "disk", "ridge:/a")
+    wait_until(lambda: len(cluster.get_layout("/a")["mirrors"]) == 4, "the new mirrors exist")
+    conversion.kill()
+    cluster.run_local("resume", *FLASH_SERVERS)
+    assert list_mirror_pools(cluster, "/a") == ["flash", "flash", "disk", "disk"]
+    cluster.run("mirror", "convert", "--pool", "disk", "ridge:/a")
+    assert list_mirror_pools(cluster, "/a") == ["disk", "disk"]

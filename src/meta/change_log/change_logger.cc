@@ -117,7 +117,7 @@ void ChangeLogger::add_handlers(RpcService& service) {
 }
 
 void ChangeLogger::start_logging() {
-  state_.shard.get_inodes().set_change_observer(std::bind_front(&ChangeLogger::record_change, this));
+  state_.shard.get_inodes().add_change_observer(std::bind_front(&ChangeLogger::record_change, this));
   state_.shard.set_acknowledgement_gate(*this);
   tasks_.spawn(write_pages());
   tasks_.spawn(report_positions());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "layout/health.h"
+#include "meta/lifecycle/lifecycle_index.h"
 
 namespace ridge {
 namespace {
@@ -87,6 +88,7 @@ Task<Result<ShardStatus>> AdminService::get_status(const Identity& /*identity*/,
   status.running_task_count = resyncer_.get_running_task_count();
   status.open_grant_count = state_.grants.get_open_grant_count();
   status.unchecked_target_count = state_.map_tracker.count_unchecked_targets();
+  status.lifecycle_counts = state_.shard.get_lifecycle().sum_counts();
   status.oldest_queue_age = get_oldest_queue_age(transaction);
   co_await state_.leadership.commit_transaction();
   co_return status;

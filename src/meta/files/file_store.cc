@@ -134,6 +134,15 @@ void FileStore::delete_file(Transaction& transaction, Inode& inode) {
   }
 }
 
+Task<Status> FileStore::change_mirrors(ChangeMirrorsRequest request) {
+  const Identity& identity = implementation_->state->shard.get_internal_identity();
+  while (true) {
+    RIDGE_CO_ASSIGN(const ChangeMirrorsReply reply,
+                    co_await implementation_->mirror_service.change_mirrors(identity, request));
+    if (!reply.is_pending) co_return {};
+  }
+}
+
 std::vector<Chunk> FileStore::list_chunks(Transaction& transaction, const Inode& inode, size_t limit) {
   if (inode.contents.layout.is_receiving_chunks) return {};
   const size_t page_size = std::min<size_t>(limit, kMaxChunkPageSize);

@@ -7,6 +7,7 @@
 #include "meta/files/file_options.h"
 #include "meta/inode_creator.h"
 #include "meta/shard.h"
+#include "protocol/mirror_messages.h"
 #include "rpc/server.h"
 
 namespace ridge {
@@ -45,6 +46,9 @@ class FileStore {
   void record_move(InodeId inode_id);
   // Takes over the contents of an inode that the caller erases in this transaction.
   void delete_file(Transaction& transaction, Inode& inode);
+
+  // Serves a request of the leader itself, outside any transaction. The reply is not pending.
+  Task<Status> change_mirrors(ChangeMirrorsRequest request);
 
   // Returns up to `limit` normalized chunks from the start of the file. It stops early at a few MiB.
   std::vector<Chunk> list_chunks(Transaction& transaction, const Inode& inode, size_t limit);

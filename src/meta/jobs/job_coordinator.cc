@@ -46,7 +46,7 @@ void TreeJobCoordinator::add_handlers(RpcService& service) {
 Result<StartTreeJobRequest::Reply> TreeJobCoordinator::create_job(RequestContext& context,
                                                                   const StartTreeJobRequest& request) {
   const TreeOperation* operation = find_tree_operation(request.kind);
-  if (operation == nullptr)
+  if (operation == nullptr || request.kind == TreeJobKind::kApplyRules)
     return make_error(ErrorCode::kInvalidArgument, "unknown tree job kind {}", request.kind);
   RIDGE_ASSIGN(const Inode root, load_unlocked_inode(shard_, context.transaction, request.inode_id));
   if (!root.directory) return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory", root.id);

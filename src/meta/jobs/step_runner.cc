@@ -93,12 +93,7 @@ Task<Result<const TreeOperation*>> TreeStepRunner::prepare_step(const TreeStepSc
         scope.coordinator_id, JoinTreeJobRequest{scope.job_id, services_.shard.get_id()}));
     *is_registered = true;
   }
-  // A transaction loads only a path of up to kMaxPathStepCount directories itself.
-  for (std::span<const PathStep> path = scope.credentials.assumed_path; !path.empty();) {
-    const auto part = path.first(std::min(path.size(), kMaxPathStepCount));
-    path = path.subspan(part.size());
-    if (!services_.ancestor_copies.is_path_loaded(part)) co_await services_.ancestor_copies.load_path(part);
-  }
+  co_await services_.ancestor_copies.load_long_path(scope.credentials.assumed_path);
   co_await services_.shard.wait_for_scan_turn();
   co_return operation;
 }

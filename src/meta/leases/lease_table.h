@@ -44,10 +44,11 @@ class LeaseTable {
     return std::chrono::abs(now - change_time) < options_.lease_validity_period;
   }
   bool can_grant(LeaseKey key) const { return metadata_.can_grant(key); }
-  std::optional<LeaseGrant> grant_lease(RequestContext& context, LeaseKey key,
-                                        bool has_kernel_cache = false) {
-    return metadata_.grant_lease(context, key, has_kernel_cache);
+  std::optional<LeaseGrant> grant_lease(RequestContext& context, LeaseKey key, bool has_kernel_cache = false,
+                                        bool allows_open = true) {
+    return metadata_.grant_lease(context, key, has_kernel_cache, allows_open);
   }
+  bool allows_leased_open(InodeId inode_id) const { return metadata_.allows_leased_open(inode_id); }
   bool has_lease(SessionId session_id, LeaseKey key) const { return metadata_.has_lease(session_id, key); }
   uint64_t find_name_set_id(const RequestContext& context, InodeId directory_id) const {
     return metadata_.find_name_set_id(context, directory_id);

@@ -48,7 +48,7 @@ bool MetadataLeaseTable::can_grant(LeaseKey key) const {
 }
 
 std::optional<LeaseGrant> MetadataLeaseTable::grant_lease(RequestContext& context, LeaseKey key,
-                                                          bool has_kernel_cache) {
+                                                          bool has_kernel_cache, bool allows_open) {
   if (!can_grant(key)) return std::nullopt;
   const std::shared_ptr<LeaseHolder> holder =
       holders_.get_or_add_holder({context.session_id, context.caller.key_id}, context.caller.is_user_key);
@@ -59,6 +59,8 @@ std::optional<LeaseGrant> MetadataLeaseTable::grant_lease(RequestContext& contex
     lease = &leases.emplace_back(Lease{holder});
     ++lease_count_;
   }
+  if (std::exchange(lease->allows_open, allows_open) && !allows_open)
+    inode_release_hook_(context.session_id, key.inode_id, lease->end_time);
   lease->end_time = get_time() + kLeaseLifetimePeriodCount * holders_.get_wait_period();
   lease->name_set_id = key.kind == LeaseKind::kAbsentNames ? header_->name_set_id : 0;
   holder->change_epoch = std::max(holder->change_epoch, header_->change_epoch);
@@ -96,14 +98,20 @@ uint64_t MetadataLeaseTable::find_name_set_id(const RequestContext& context, Ino
 void MetadataLeaseTable::end_lease(LeaseKey key, const Lease& lease, bool may_be_open) {
   --lease_count_;
   if (key.kind != LeaseKind::kInode || !may_be_open) return;
-  inode_release_hook_(lease.holder->session_id, key.inode_id,
-                      std::max(get_time(), lease.holder->valid_until));
+  inode_release_hook_(
+      lease.holder->session_id, key.inode_id,
+      lease.allows_open ? std::optional(std::max(get_time(), lease.holder->valid_until)) : std::nullopt);
 }
 
 bool MetadataLeaseTable::has_lease(SessionId session_id, LeaseKey key) const {
   const auto state = keys_.find(key);
   const auto is_of_session = [&](const Lease& lease) { return lease.holder->session_id == session_id; };
   return state != keys_.end() && std::ranges::any_of(state->second.leases, is_of_session);
+}
+
+bool MetadataLeaseTable::allows_leased_open(InodeId inode_id) const {
+  const auto state = keys_.find(LeaseKey{inode_id});
+  return state != keys_.end() && std::ranges::any_of(state->second.leases, &Lease::allows_open);
 }
 
 void MetadataLeaseTable::record_read(InodeId inode_id) {

@@ -24,8 +24,8 @@ struct RequestContext;
 class MetadataLeaseTable {
  public:
   // Runs when a session loses a LeaseKind::kInode lease, under which it may open the file until
-  // `last_use_time`.
-  using InodeReleaseHook = std::function<void(SessionId, InodeId, TimePoint last_use_time)>;
+  // `last_use_time`, if that is set.
+  using InodeReleaseHook = std::function<void(SessionId, InodeId, std::optional<TimePoint> last_use_time)>;
 
   // Reads the record in a transaction of its own. `maintenance_needed` is notified when the record is
   // written. `release_hook` runs when a recalled exclusive lease has ended.
@@ -35,8 +35,12 @@ class MetadataLeaseTable {
 
   // False if the table is full or the key was recalled a short time ago.
   bool can_grant(LeaseKey key) const;
-  // Returns nullopt unless can_grant(). No intent lock may cover the key.
-  std::optional<LeaseGrant> grant_lease(RequestContext& context, LeaseKey key, bool has_kernel_cache);
+  // Returns nullopt unless can_grant(). No intent lock may cover the key. `allows_open` is false if the reply
+  // has no layout, so that the holder needs another request to read the file.
+  std::optional<LeaseGrant> grant_lease(RequestContext& context, LeaseKey key, bool has_kernel_cache,
+                                        bool allows_open);
+  // True if some holder may read the file without a request.
+  bool allows_leased_open(InodeId inode_id) const;
   void extend_validity(Transaction& transaction, LeaseHolder& holder);
   bool has_lease(SessionId session_id, LeaseKey key) const;
   // Returns the id of the session's leased name set of the directory, or zero.
@@ -80,6 +84,7 @@ class MetadataLeaseTable {
     std::shared_ptr<LeaseHolder> holder;
     TimePoint end_time;
     uint64_t name_set_id = 0;
+    bool allows_open = false;
   };
   struct KeyState {
     absl::InlinedVector<Lease, 1> leases;

@@ -64,6 +64,14 @@ Task<> AncestorCopies::load_path(std::span<const PathStep> path) {
   for (const std::shared_ptr<Slot>& slot : slots) co_await slot->fetch_finished.wait();
 }
 
+Task<> AncestorCopies::load_long_path(std::span<const PathStep> path) {
+  while (!path.empty()) {
+    const auto part = path.first(std::min(path.size(), kMaxPathStepCount));
+    path = path.subspan(part.size());
+    if (!is_path_loaded(part)) co_await load_path(part);
+  }
+}
+
 Task<> AncestorCopies::fill_slot(InodeId directory_id, std::shared_ptr<Slot> slot) {
   std::optional<Result<DirectoryCopy>> copy = co_await with_timeout(kFetchTimeout, fetch_copy(directory_id));
   if (copy && *copy) {

@@ -23,6 +23,8 @@ class AncestorCopies final : public PathValidator {
   Task<> load_path(std::span<const PathStep> path) override;
   Status validate_path(RequestContext& context, std::span<const PathStep> path) override;
 
+  // load_path() for a path of the shard itself, which may have over kMaxPathStepCount directories.
+  Task<> load_long_path(std::span<const PathStep> path);
   void drop_all_copies() { slots_.clear(); }
   Task<Result<EmptyReply>> handle_invalidate(const Identity& identity, InvalidateDirectoryRequest request);
 

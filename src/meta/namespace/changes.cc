@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "meta/intent_locks.h"
+#include "meta/lifecycle/lifecycle_index.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
 #include "meta/records.h"
@@ -213,6 +214,9 @@ void apply_link_change(Namespace& services, RequestContext& context, Inode& inod
   }
   if (change.added_link) links.insert(position, *change.added_link);
   if (change.added_link && !was_unnamed) services.files.record_move(inode.id);
+  if (inode.directory && change.added_link && change.removed_link &&
+      change.added_link->directory_id != change.removed_link->directory_id)
+    services.shard.get_lifecycle().record_tree_move(context.transaction, inode.id);
   if (inode.type == FileType::kRegular && was_unnamed != links.empty())
     services.files.count_name_change(inode);
   inode.change_time = context.now;

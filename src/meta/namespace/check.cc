@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "meta/lifecycle/lifecycle_index.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
 #include "meta/records.h"
@@ -113,6 +114,8 @@ class PageChecker {
     if (get_shard_id(inode.id) == services_.shard.get_id()) {
       reply_.inode_count += uint64_t{!inode.is_trashed};
       add_violations(TrashTable::check_inode(transaction, inode));
+      if (std::exchange(last_group_id_, get_inode_group(inode.id)) != get_inode_group(inode.id))
+        add_violations(services_.shard.get_lifecycle().check_group(transaction, last_group_id_));
       if ((inode.links.empty() && inode.id != kRootInode && !inode.is_trashed) !=
           services_.lifetime.is_orphan(inode.id)) {
         add_violation("inode {} has {} names, which contradicts the list of unlinked open files", inode.id,
@@ -279,6 +282,7 @@ class PageChecker {
   }
 
   Namespace& services_;
+  InodeGroupId last_group_id_{};
   CheckNamespaceReply reply_;
   std::vector<LinkPair> unconfirmed_pairs_;  // The other side is on another shard, or does not match.
   std::vector<Inode> directories_;

@@ -2,6 +2,7 @@
 
 #include "base/simulation_hooks.h"
 #include "meta/intent_locks.h"
+#include "meta/lifecycle/lifecycle_index.h"
 #include "meta/namespace/operations.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
@@ -91,11 +92,13 @@ InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_loc
   }
   shard_.add_session_end_hook(std::bind_front(&InodeLifetime::retain_orphans, this));
   shard_.get_leases().set_inode_release_hook(
-      [this](SessionId session_id, InodeId inode_id, TimePoint last_use_time) {
+      [this](SessionId session_id, InodeId inode_id, std::optional<TimePoint> last_use_time) {
         shard_.get_file_reads().record_read(inode_id, session_id);
+        if (!last_use_time) return;
+        shard_.get_lifecycle().get_uses().record_use(inode_id);
         const SessionTable::Session* session = shard_.get_sessions().find_active(session_id);
         if (session == nullptr || !session->keeps_files_open) return;
-        record_open(session_id, inode_id, last_use_time);
+        record_open(session_id, inode_id, *last_use_time);
         shard_.get_leases().get_contents().add_page_lease(inode_id, session_id);
       });
   tasks_.spawn(reclaim_orphans());
@@ -219,6 +222,7 @@ void InodeLifetime::release_opens_before(SessionId session_id, TimePoint end_tim
     const auto& [inode_id, open_time] = entry;
     if (open_time >= end_time) return false;
     opens.erase_open(inode_id, session_id);
+    shard_.get_lifecycle().get_uses().record_use(inode_id);
     shard_.get_leases().get_contents().remove_page_lease(inode_id, session_id);
     // A mapping is read without requests. Only a session that has the file open can have buffered writes.
     if (opens.is_open(inode_id)) shard_.get_file_reads().record_read(inode_id, session_id);

@@ -1,5 +1,6 @@
 #include "meta/intent_locks.h"
 #include "meta/leases/range_lease_service.h"
+#include "meta/lifecycle/lifecycle_index.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
 #include "meta/quota/quota_enforcer.h"
@@ -19,8 +20,11 @@ bool can_lease_directory(Shard& shard, const Caller& caller, const Inode& direct
   return check_entries_unlocked(shard, directory.id) || !shard.get_intent_locks().take_wait_request();
 }
 
+// False for stat(2), access(2) and the like.
+bool is_use(const OpenOptions& open) { return open.should_keep_open || open.chunk_limit > 0; }
+
 std::optional<LeaseGrant> lease_inode(Shard& shard, RequestContext& context, const Inode& inode,
-                                      const OpenOptions& open) {
+                                      const OpenOptions& open, bool allows_open) {
   if (!open.should_lease || (open.access & kWriteAccess) != 0) return std::nullopt;
   LeaseTable& leases = shard.get_leases();
   std::optional<LeaseGrant> lease;
@@ -32,7 +36,7 @@ std::optional<LeaseGrant> lease_inode(Shard& shard, RequestContext& context, con
   if (inode.directory &&
       (!(open.should_lease_directory || is_stable) || !can_lease_directory(shard, context.caller, inode)))
     return lease;
-  if (const auto inode_lease = leases.grant_lease(context, {inode.id}, open.has_kernel_cache)) {
+  if (const auto inode_lease = leases.grant_lease(context, {inode.id}, open.has_kernel_cache, allows_open)) {
     if (!lease) lease = inode_lease;
     lease->covers_inode = true;
   }
@@ -49,8 +53,14 @@ Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, 
   // Other shards read only owners and parents, possibly for the transaction that holds the lock.
   if (context.session_id != SessionId{})
     RIDGE_TRY(check_directory_attributes(services.shard, inode, last_lock_sequence));
-  const std::optional<LeaseGrant> lease = lease_inode(services.shard, context, inode, open);
-  if (lease && inode.type == FileType::kRegular && check_access(context.caller, inode, kReadAccess)) {
+  // A lease with a layout would hide the opens of a file that can expire, so only an open gets one.
+  const bool allows_open =
+      !open.should_lease || is_use(open) || inode.type != FileType::kRegular ||
+      !services.shard.get_lifecycle().get_uses().is_tracked(context.transaction, inode_id);
+  if (!allows_open && open.access != 0) open.should_lease = false;
+  const std::optional<LeaseGrant> lease = lease_inode(services.shard, context, inode, open, allows_open);
+  if (lease && allows_open && inode.type == FileType::kRegular &&
+      check_access(context.caller, inode, kReadAccess)) {
     RIDGE_TRY(services.lifetime.register_session(context));
     services.lifetime.record_lease(context, inode_id);
     open.access |= kReadAccess;
@@ -86,6 +96,7 @@ InodeReply open_inode(Namespace& services, RequestContext& context, const Inode&
   InodeReply reply{.attributes = get_attributes(inode), .symlink_target = inode.symlink_target};
   if (inode.type != FileType::kRegular) return reply;
   services.shard.get_file_reads().record_read(inode.id, context.session_id);
+  if (is_use(open)) services.shard.get_lifecycle().get_uses().record_use(context.transaction, inode.id);
   if (open.should_keep_open) services.lifetime.record_open(context, inode.id, open);
   if (open.should_lease_whole_file && open.should_keep_open && (open.access & kWriteAccess) != 0) {
     // An empty range conflicts with no lease.

@@ -31,6 +31,7 @@ add_test(NAME simulation_maintenance COMMAND ${simulate} --jobs 1 --seed-count 3
 add_test(NAME simulation_page_cache
          COMMAND ${simulate} --jobs 1 --seed-count 100 --fault isolate-leader --page-cache-only)
 add_test(NAME simulation_delegation COMMAND ${simulate} --jobs 1 --seed-count 40 --page-cache-only --shard-count 3)
+add_test(NAME simulation_lifecycle COMMAND ${simulate} --jobs 1 --seed-count 10 --lifecycle)
 add_test(NAME simulation_override COMMAND ${simulate} --jobs 1 --seed-count 100 --override)
 add_test(NAME simulation_placement COMMAND ${simulate} --jobs 1 --seed-count 20 --placement)
 add_test(NAME simulation_power_cut COMMAND ${simulate} --jobs 1 --seed-count 60 --power-cut)
@@ -189,6 +190,14 @@ ridge_add_planted_bug_test(writer-resync-ignores-later-writes "stale read|two ve
 # The trash.
 ridge_add_planted_bug_test(purge-ignores-other-links "data loss in the trash")
 ridge_add_planted_bug_test(trash-restore-ignores-quota "quota overshoot by a restore")
+
+# Lifecycle rules.
+ridge_add_planted_bug_test(expiry-ignores-read "early expiry" --lifecycle)
+ridge_add_planted_bug_test(expiry-trusts-wall-clock "early expiry" --lifecycle)
+ridge_add_planted_bug_test(release-ignores-rewrite "stale read" --lifecycle)
+ridge_add_planted_bug_test(restore-keeps-use-times "early expiry" --lifecycle)
+ridge_add_planted_bug_test(rule-misses-moved-tree "no convergence" --lifecycle)
+ridge_add_planted_bug_test(uses-lost-in-failover "early expiry" --lifecycle)
 
 # Pools and placement groups.
 ridge_add_planted_bug_test(rebalance-divides-stripes "divided stripe after rebalancing" --placement)

@@ -18,6 +18,7 @@
 #include "simulation/cluster/fairness_check.h"
 #include "simulation/cluster/final_checks.h"
 #include "simulation/cluster/hooks.h"
+#include "simulation/cluster/lifecycle_check.h"
 #include "simulation/cluster/lost_grant_check.h"
 #include "simulation/cluster/maintenance_check.h"
 #include "simulation/cluster/mount_workload.h"
@@ -148,6 +149,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   bool should_check_fairness = false;
   bool should_check_maintenance = false;
   bool is_page_cache_only = false;
+  bool should_check_lifecycle = false;
   bool should_check_override = false;
   bool should_check_placement = false;
   bool should_check_power_cut = false;
@@ -163,6 +165,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
                   "Runs only that check, or with --mounts caps their users");
   parser.add_flag("--maintenance", should_check_maintenance, "Runs only the check of a rack's maintenance");
   parser.add_flag("--page-cache-only", is_page_cache_only, "Runs only that workload, with 1 s leases");
+  parser.add_flag("--lifecycle", should_check_lifecycle, "Runs only the check of lifecycle rules");
   parser.add_flag("--override", should_check_override, "Runs only the check of overridden shards");
   parser.add_flag("--placement", should_check_placement, "Runs only the check of pools and placement groups");
   parser.add_flag("--power-cut", should_check_power_cut, "Runs only the check of a power cut");
@@ -183,6 +186,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
           if (should_run_mounts)
             return ridge::run_mount_scenario(simulator, required_fault_name, should_check_fairness);
           if (should_check_fairness) return ridge::check_fairness(simulator);
+          if (should_check_lifecycle) return ridge::check_lifecycle_rules(simulator);
           if (should_check_override) return ridge::check_override(simulator);
           if (should_check_placement) return ridge::check_pools_and_groups(simulator);
           if (should_check_power_cut) return ridge::check_power_cut(simulator);

@@ -4,6 +4,7 @@
 #include "protocol/directory_time_messages.h"
 #include "protocol/failed_save_messages.h"
 #include "protocol/key_messages.h"
+#include "protocol/lifecycle_messages.h"
 #include "protocol/limit_messages.h"
 #include "protocol/maintenance_messages.h"
 #include "protocol/move_log_messages.h"
@@ -311,6 +312,8 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                PurgeTrashRequest::kMethod,
                                                SetTrashRetentionRequest::kMethod,
                                                GetTrashRetentionRequest::kMethod,
+                                               SetLifecycleRuleRequest::kMethod,
+                                               GetLifecycleRulesRequest::kMethod,
                                                TrimTrashRequest::kMethod,
                                                ListUnprotectedFilesRequest::kMethod,
                                                GetShardStatusRequest::kMethod,

@@ -11,6 +11,7 @@
 #include "protocol/directory_time_messages.h"
 #include "protocol/failed_save_messages.h"
 #include "protocol/file_messages.h"
+#include "protocol/lifecycle_messages.h"
 #include "protocol/limit_messages.h"
 #include "protocol/mirror_messages.h"
 #include "protocol/move_log_messages.h"
@@ -111,6 +112,8 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<PurgeTrashRequest>,
                                 &RequestFuzzer::send_to_shard<SetTrashRetentionRequest>,
                                 &RequestFuzzer::send_to_shard<GetTrashRetentionRequest>,
+                                &RequestFuzzer::send_to_shard<SetLifecycleRuleRequest>,
+                                &RequestFuzzer::send_to_shard<GetLifecycleRulesRequest>,
                                 &RequestFuzzer::send_to_shard<TrimTrashRequest>,
                                 &RequestFuzzer::send_to_shard<ListUnprotectedFilesRequest>,
                                 &RequestFuzzer::send_to_shard<WaitForInvalidationRequest>,

@@ -177,7 +177,9 @@ Task<MirrorService::Confirmation> MirrorService::confirm_blobs(Identity identity
       const BackgroundTransaction transaction(state_.leadership);
       const Result<Inode> inode = load_owned_file(*transaction, caller, request.inode_id);
       if (!inode || get_time() > expiry_time) co_return confirmation;
-      if (RIDGE_IS_BUG_PLANTED("split-from-cached-layout")) confirmation.cached_inode = *inode;
+      if (RIDGE_IS_BUG_PLANTED(request.header.session_id == SessionId{} ? "release-ignores-rewrite"
+                                                                        : "split-from-cached-layout"))
+        confirmation.cached_inode = *inode;
       const ChunkTable::Page page =
           state_.chunks.read_chunks(*transaction, *inode, next_index, kEndChunkIndex, kConfirmationPageSize);
       next_index = page.end_index;

@@ -15,6 +15,7 @@ class MirrorService {
   MirrorService(FileState& state, PassRunner& pass_runner) : state_(state), pass_runner_(pass_runner) {}
 
   void add_handlers(RpcService& service, InodeCreator& inode_creator);
+  Task<Result<ChangeMirrorsReply>> change_mirrors(const Identity& identity, ChangeMirrorsRequest request);
 
  private:
   struct Confirmation;
@@ -49,7 +50,6 @@ class MirrorService {
   Result<EmptyReply> restore_snapshot(RequestContext& context, const RestoreFileRequest& request,
                                       RestoreCheck check);
 
-  Task<Result<ChangeMirrorsReply>> change_mirrors(const Identity& identity, ChangeMirrorsRequest request);
   Task<Result<EmptyReply>> restore_file(const Identity& identity, RestoreFileRequest request);
 
   FileState& state_;

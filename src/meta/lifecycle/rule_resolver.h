@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "meta/shard.h"
+#include "protocol/lifecycle_messages.h"
+
+namespace ridge {
+
+// The directories from the root to some directory, as for Credentials::assumed_path.
+using DirectoryPath = std::vector<PathStep>;
+
+// Finds the rule that covers a directory, by reading its ancestors.
+class RuleResolver {
+ public:
+  static constexpr Duration kCacheLifetime = 250ms;
+
+  explicit RuleResolver(Shard& shard) : shard_(shard) {}
+
+  // Each step is at most kCacheLifetime old. The path is empty if the directory no longer exists.
+  Task<Result<DirectoryPath>> find_cached_path(InodeId directory_id);
+  // The same without the cache.
+  Task<Result<DirectoryPath>> find_path(InodeId directory_id);
+  // Returns the rule of the innermost directory that has one, or null. It is valid until the caller suspends.
+  const LifecycleRule* find_rule(const DirectoryPath& path) const;
+
+ private:
+  struct Slot {
+    Result<std::vector<Link>> links;
+    Event fetch_finished;
+  };
+  using SlotMap = absl::flat_hash_map<InodeId, std::shared_ptr<Slot>>;
+
+  Task<Result<DirectoryPath>> read_path(std::shared_ptr<SlotMap> slots, InodeId directory_id);
+  Task<> fill_slot(InodeId directory_id, std::shared_ptr<Slot> slot);
+
+  Shard& shard_;
+  std::shared_ptr<SlotMap> cached_slots_;
+  TimePoint cache_end_time_ = TimePoint::min();
+  TaskGroup tasks_;
+};
+
+}  // namespace ridge
