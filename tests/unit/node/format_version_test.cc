@@ -55,6 +55,22 @@ SIMULATION_TEST_F(FormatVersion, RisesOnCommandAfterTheLastNodeAndThenExcludesOl
   EXPECT_EQ(get_map().format_version, next_version);
 }
 
+SIMULATION_TEST_F(FormatVersion, RunningClusterRefusesAnOlderNode) {
+  CO_ASSERT_OK(co_await start_old_cluster());
+  co_await upgrade_all_nodes();
+  CO_ASSERT_OK(co_await finalize());
+  for (const char* name : {"meta-1", "storage-1"}) {
+    install_program(name, kMaxFormatVersion);
+    EXPECT_ERROR(co_await run_node_until_exit(name), ErrorCode::kProtocol);
+    // An empty directory has no format version, so only the cluster can refuse the node.
+    cluster->wipe_node(name);
+    const Status status = co_await run_node_until_exit(name);
+    CO_ASSERT_TRUE(status.has_error_code(ErrorCode::kProtocol));
+    EXPECT_THAT(status.error().message, testing::HasSubstr("the cluster"));
+  }
+  EXPECT_EQ(get_map().format_version, next_version);
+}
+
 SIMULATION_TEST_F(FormatVersion, WaitsForAServerThatIsDownUntilItIsFailed) {
   CO_ASSERT_OK(co_await start_old_cluster());
   cluster->get_host("storage-1").kill();
