@@ -181,7 +181,8 @@ std::optional<LeaseCache::Entry> LeaseCache::find_entry(const Credentials& crede
 bool LeaseCache::is_name_absent(const Credentials& credentials, InodeId directory_id, std::string_view name) {
   ShardLeases& shard = get_shard(get_shard_id(directory_id));
   const auto entry = shard.name_sets.find(directory_id);
-  if (entry == shard.name_sets.end()) return false;
+  // The lookup of an invalid name has another error than kNotFound.
+  if (entry == shard.name_sets.end() || !validate_name(name)) return false;
   NameSet& name_set = entry->second;
   if (name_set.credentials != credentials || name_set.hashes.contains(hash_name(directory_id, name)) ||
       !use_lease(shard, name_set.end_time)) {

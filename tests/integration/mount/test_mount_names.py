@@ -29,6 +29,14 @@ def test_names_are_never_cached(directories: Directories) -> None:
         (directories[0] / ("x" * 256)).touch()
 
 
+def test_long_name_is_refused_after_lookups_of_missing_names(directories: Directories) -> None:
+    for directory in directories:
+        for index in range(200):  # With leases, the mount then has the set of the directory's names.
+            assert not (directory / f"missing-{index}").exists()
+            with expect_error(errno.ENAMETOOLONG):
+                (directory / f"{index:0256}").stat()
+
+
 def test_reader_never_misses_a_file_that_is_replaced_by_rename(directories: Directories) -> None:
     def replace_repeatedly() -> None:
         for version in range(1, 300):
