@@ -212,12 +212,12 @@ class ClientPool:
             time.sleep(max(0, next_start - time.monotonic()))
 
     def _connect(self, client: str) -> LibraryClient | MountClient:
-        # Clients with an odd index cover the default, which has no leases.
+        # Clients with an odd index have no leases. For mounts, --mount-options overrides this.
         uses_leases = int(client.rpartition("-")[2]) % 2 == 0
         if not client.startswith(MOUNTING_ROLES):
             return LibraryClient(self._deployment, uses_leases=uses_leases)
         (self._mount_directory / client).mkdir(exist_ok=True)
-        lease_options = ["leases"] if uses_leases else []
+        lease_options = ["leases" if uses_leases else "noleases"]
         options = (f"-o{option}" for option in lease_options + self._options.mount_options)
         return MountClient(self._deployment, self._mount_directory / client, *options)
 

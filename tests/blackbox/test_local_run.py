@@ -20,7 +20,9 @@ BUILD_DIRECTORY = os.environ.get("RIDGE_BUILD_DIRECTORY", DIRECTORY.parents[1] /
 def output_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     directory = tmp_path_factory.mktemp("blackbox") / "output"
     command = [DIRECTORY / "blackbox.py", "run", "--build", BUILD_DIRECTORY, "--output", directory]
-    options = ("--duration", "0", "--burst-writers", "1", "--restore")
+    options = ["--duration", "0", "--burst-writers", "1", "--restore"]
+    if mount_mode := os.environ.get("RIDGE_TEST_MOUNT_MODE"):  # Otherwise every second mount has leases.
+        options += ["--mount-options", mount_mode]
     try:
         subprocess.run([sys.executable, *map(str, command), *options], check=True)
         yield directory

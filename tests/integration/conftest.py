@@ -66,5 +66,5 @@ def store_directory(shared_cluster: Cluster) -> str:
 
 @pytest.fixture(scope="session")
 def shared_mounts(shared_cluster: Cluster) -> tuple[Path, Path]:
-    """Two mounts of `shared_cluster`. The second uses leases."""
+    """Two mounts of `shared_cluster`. The first has MOUNT_MODE, and the second always uses leases."""
     return shared_cluster.mount(), shared_cluster.mount("-o", "leases")

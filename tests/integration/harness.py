@@ -18,6 +18,8 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("RIDGE_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build")).resolve()
 RIDGE = BUILD_DIRECTORY / "ridge"
 IS_SANITIZED = Path(sys.executable).name == "sanitized_python"
+# "leases" or "noleases": the option of each mount whose test states no mode.
+MOUNT_MODE = os.environ.get("RIDGE_TEST_MOUNT_MODE", "noleases")
 # Only detects hangs, so it is far above the duration of any command.
 COMMAND_TIMEOUT_S = 300
 CRASH_PATTERN = re.compile(r"assertion.* failed|Sanitizer|runtime error:|terminate called", re.IGNORECASE)
@@ -27,6 +29,10 @@ JsonObject = dict[str, Any]
 
 
 def make_command(*arguments: Argument, program: Path = RIDGE) -> list[bytes]:
+    if arguments[:1] == ("mount",):
+        options = {option for value in arguments if isinstance(value, str) for option in value.split(",")}
+        if options.isdisjoint({"leases", "noleases", "deferred_creates"}):
+            arguments = ("mount", "-o", MOUNT_MODE, *arguments[1:])
     return [os.fsencode(str(value) if isinstance(value, int) else value) for value in (program, *arguments)]
 
 

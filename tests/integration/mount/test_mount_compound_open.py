@@ -52,7 +52,7 @@ def count_requests(mount_point: Path, action: Callable[[str], object]) -> dict[s
 
 @pytest.fixture(params=[0o777, 0o1777], ids=["ordinary", "sticky"])
 def own_mount(start_cluster: Callable[..., Cluster], request: pytest.FixtureRequest) -> Path:
-    mount_point = start_cluster(storage_count=1).mount()
+    mount_point = start_cluster(storage_count=1).mount("-o", "noleases")
     mount_point.chmod(request.param)
     return mount_point
 

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import multiprocessing
 import os
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -11,7 +12,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
-from harness import Cluster
+from harness import RIDGE, Cluster
 from lease_registers import REGISTERS, MountReader, connect_library, read_register, read_register_with_library
 from mount_support import mount_in_foreground, open_descriptor, pause_processes
 
@@ -123,13 +124,16 @@ def test_save_is_newer_than_a_leased_stat_of_the_old_state(directories):
 
 
 @pytest.mark.parametrize("interface", ["mount", "library"])
-def test_default_client_answers_no_read_without_the_metadata_service(start_cluster: Callable[..., Cluster],
-                                                                     interface: str) -> None:
+def test_default_client_answers_no_read_without_the_metadata_service(
+    start_cluster: Callable[..., Cluster], mount_point: Path, interface: str
+) -> None:
     """A client that was frozen with its clocks has the same view, and may have missed any change."""
     cluster = start_cluster(storage_count=1)
     cluster.write_file("/file", b"saved")
     meta_pid = cluster.list_nodes()["meta-0"]["pid"]
-    with open_descriptor(cluster.mount() / "file", os.O_RDONLY) as descriptor:
+    # The harness would add MOUNT_MODE.
+    subprocess.run([RIDGE, "mount", mount_point], env=cluster.environment, check=True)
+    with open_descriptor(mount_point / "file", os.O_RDONLY) as descriptor:
         read_size = {"mount": lambda: os.fstat(descriptor).st_size,
                      "library": lambda: connect_library(cluster.config_path).get_attributes("file")["size"]}
         deadline = time.monotonic() + LEASE_ACQUISITION_S

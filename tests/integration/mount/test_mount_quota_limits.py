@@ -62,11 +62,11 @@ def test_closed_temporary_file_frees_its_quota(start_cluster, options: list[str]
 
 def test_close_of_a_reader_frees_the_quota(start_cluster) -> None:
     cluster = start_cluster(storage_count=2)
-    tree = cluster.mount()
+    tree = cluster.mount("-o", "noleases")  # The next test has leases.
     cluster.run("quota", "set", tree, "--bytes", LIMIT_BYTES)
     data = b"x" * (LIMIT_BYTES * 3 // 4)
     (tree / "temporary").touch()
-    writer_path = cluster.mount() / "temporary"
+    writer_path = cluster.mount("-o", "noleases") / "temporary"
     with open(tree / "temporary", "rb"):
         with open(writer_path, "wb") as file:
             writer_path.unlink()

@@ -33,7 +33,7 @@ def sum_requests(counts: Counter[int]) -> int:
 
 @pytest.fixture(scope="module", params=["whole creates", "split creates"])
 def mounts(request, shared_cluster: Cluster) -> tuple[Path, Path]:
-    mount_points = shared_cluster.mount(), shared_cluster.mount()
+    mount_points = shared_cluster.mount("-o", "noleases"), shared_cluster.mount()
     if request.param == "split creates":
         create_concurrently(mount_points[0])
     return mount_points
