@@ -39,7 +39,9 @@ class NodeMonitor {
   Task<> start_cluster_monitor(uint16_t http_port) {
     // The node's own connection reports a failure, and ends the process.
     Result<std::unique_ptr<ClusterConnection>> connection = co_await connect_as_server(node_);
-    if (connection) cluster_monitor_.emplace(std::move(*connection), http_port - node_.address.port);
+    if (!connection) co_return;
+    cluster_monitor_.emplace(std::move(*connection), http_port - node_.address.port);
+    cluster_monitor_started_.set();
   }
 
   // These two return false if a thread does not answer.
@@ -89,8 +91,7 @@ class NodeMonitor {
     if (request.path == "/page.css") co_return HttpResponse{200, "text/css; charset=utf-8", kPageCss};
     if (request.path == "/page.js")
       co_return HttpResponse{200, "text/javascript; charset=utf-8", kPageScript};
-    if (!cluster_monitor_)
-      co_return HttpResponse{.status = 503, .body = "the metadata nodes have no leader yet\n"};
+    co_await cluster_monitor_started_.wait();  // The HTTP server answers with 503 after its timeout.
     co_return co_await cluster_monitor_->handle_request(request);
   }
 
@@ -99,6 +100,7 @@ class NodeMonitor {
   size_t target_count_;
   RpcClient client_;
   std::optional<ClusterMonitor> cluster_monitor_;
+  Event cluster_monitor_started_;
 };
 
 }  // namespace

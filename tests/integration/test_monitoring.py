@@ -36,9 +36,7 @@ def fetch_page(address: str, target: str, method: str = "GET", host: str | None 
 
 
 def get_http_address(cluster: Cluster, node: str) -> str:
-    """Waits until a metadata node's monitor has its connection."""
     address: str = cluster.list_nodes()[node]["http_address"]
-    wait_until(lambda: fetch_page(address, "/api/history")[0] != 503, "the monitor has connected")
     return address
 
 
@@ -97,6 +95,26 @@ def test_unprotected_bytes_include_files_on_a_server_that_is_down(
     cluster.run_local("kill", "storage-0")
     status = cluster.get_status()
     assert (status["unprotected_file_count"], status["unprotected_bytes"]) == (2, 17 * MIB + 5)
+
+
+def test_scrape_waits_for_the_first_connection(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(storage_count=1, meta_count=3)
+    address = get_http_address(cluster, "meta-0")
+    cluster.run_local("kill", "meta-0", "meta-1", "meta-2")
+    cluster.run_local("start", "meta-0")
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=COMMAND_TIMEOUT_S)) as connection:
+
+        def send_request() -> bool:
+            with contextlib.suppress(ConnectionRefusedError):
+                connection.connect()
+                connection.request("GET", "/metrics/cluster")
+            return connection.sock is not None
+
+        wait_until(send_request, "meta-0 accepts HTTP connections")
+        cluster.run_local("start", "meta-1", "meta-2")
+        response = connection.getresponse()
+        # On a slow host the election can take longer than the request's timeout.
+        assert response.status == 200 or response.read().startswith(b"timeout")
 
 
 def test_node_metrics_need_no_quorum(start_cluster: Callable[..., Cluster]) -> None:
