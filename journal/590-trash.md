@@ -15,11 +15,25 @@ These options were weighed by reading the code. Only the chosen ones were built.
 | A restored directory's number | A new one, with an alias to the old | The old one: routers remember that a number is partitioned, and a kernel that it is dead |
 | Permissions below removed directories | A token from each listing | A walk up the removed directories in each request: it needs another index, and round trips for each level |
 | The tenth of a pool | Shard 1 merges the 256 oldest files of each shard, in rounds | A fixed share for each shard: a directory's files are on one shard, so with 16 shards a run of 0.7% of the pool would already lose files |
-| ENOSPC | The writer asks shard 1, and retries while the pool has trash | A free-space threshold: no threshold covers a burst, and it discards trash that nobody needed gone |
+| ENOSPC | The writer names its full targets to shard 1, and retries while they have trash | A free-space threshold: no threshold covers a burst, and it discards trash that nobody needed gone |
 | The retention's place | `DirectoryState` | `Policy`: it is also the layout of one file, and conversions compare it |
 | The clock | The leader's wall clock | Run time, as for orphans: the listing needs wall times anyway, and an early expiry loses only deleted data |
 
-Any user can claim to need space. Shard 1 purges for that only if the map shows a nearly full target, and at most a hundredth of the pool each second.
+Any user can claim to need space. Shard 1 purges for that only on targets that the map shows as nearly full.
+
+## How much a writer purges
+
+The first design purged a hundredth of the pool each second while any writer waited, wherever the blobs were. `test_trash_space.py` reproduced the result: one refused
+write of 1 MiB purged all 8 files of a target that had free space. Where the full target had trash too, those 8 files still went first.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Which targets | Those that answered the writer's last attempt with ENOSPC. If the attempt gave up after 16, also the other full ones that the placement rule allows | The map's nearly full targets: a target in a domain that the stripe already uses does not help. Only those that answered: in a large pool each writer would name another sample, and each sample would get its own purge |
+| Which files | A scan by age, in pages, that reads chunk 0 and the target index's counts for the later chunks | An index by target and age: ten more keys for each removal, and repair would have to maintain them |
+| When to purge again | After the deletions have ended, or after 10 s | Each second: the purge then outruns its deletions |
+| How much | A hundredth of the targets, doubled in each consecutive round | The size of the blob: it ignores the writer's other chunks, the reserved space and the garbage that compaction needs. A constant share: a large write would reach its 60 s timeout beside trash |
+
+A file's bytes on the targets are estimated from its share of blobs there.
 
 ## What a tester found
 

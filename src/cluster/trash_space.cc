@@ -6,22 +6,28 @@
 namespace ridge {
 namespace {
 
-constexpr Duration kTrimTimeout = 5s;
+constexpr Duration kQueryTimeout = 5s;
 
-Task<uint64_t> trim_trash(ClusterConnection& connection, TrimTrashRequest request) {
-  const auto reply = co_await with_timeout(kTrimTimeout, connection.call_shard(kTrashLimitShard, request));
-  co_return (reply && *reply) ? (*reply)->stored_bytes : 0;
+Task<TrimTrashRequest::Reply> trim_trash(ClusterConnection& connection, TrimTrashRequest request) {
+  const auto reply = co_await with_timeout(kQueryTimeout, connection.call_shard(kTrashLimitShard, request));
+  co_return (reply && *reply) ? **reply : TrimTrashRequest::Reply();
 }
 
 }  // namespace
 
 Task<uint64_t> measure_trash(ClusterConnection& connection, PoolId pool_id) {
-  return trim_trash(connection, {pool_id});
+  co_return (co_await trim_trash(connection, {pool_id})).stored_bytes;
 }
 
-Task<bool> reclaim_trash(ClusterConnection& connection, PoolId pool_id) {
-  const uint64_t stored_bytes = co_await trim_trash(connection, {.pool_id = pool_id, .needs_space = true});
-  co_return stored_bytes > 0;
+Task<bool> reclaim_trash(ClusterConnection& connection, PoolId pool_id,
+                         std::vector<TargetId> full_target_ids) {
+  co_return (co_await trim_trash(connection, {pool_id, std::move(full_target_ids)})).may_gain_space;
+}
+
+Task<GetSpaceActivityReply> get_space_activity(ClusterConnection& connection) {
+  const auto reply =
+      co_await with_timeout(kQueryTimeout, connection.call_shard(kRootShard, GetSpaceActivityRequest{}));
+  co_return (reply && *reply) ? **reply : GetSpaceActivityReply{};
 }
 
 }  // namespace ridge

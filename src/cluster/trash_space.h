@@ -1,13 +1,18 @@
 #pragma once
 
 #include "cluster/connection.h"
+#include "protocol/space_messages.h"
 
 namespace ridge {
 
 // Returns the bytes that a purge of the pool's trash would free, or 0 if no answer comes within a few
 // seconds.
 Task<uint64_t> measure_trash(ClusterConnection& connection, PoolId pool_id);
-// For a write that has found no space. Returns true if the pool had trash, whose purge makes a retry useful.
-Task<bool> reclaim_trash(ClusterConnection& connection, PoolId pool_id);
+// For a write that needs space on some of the pool's `full_target_ids`. Returns true if a purge of the trash
+// makes a retry useful.
+Task<bool> reclaim_trash(ClusterConnection& connection, PoolId pool_id,
+                         std::vector<TargetId> full_target_ids);
+// Returns no activity if no answer comes within a few seconds.
+Task<GetSpaceActivityReply> get_space_activity(ClusterConnection& connection);
 
 }  // namespace ridge

@@ -110,17 +110,19 @@ struct GetTrashRetentionRequest {
   InodeId inode_id{};
 };
 
-// To kTrashLimitShard. Purges the pool's oldest files while the trash is above its limit. With `needs_space`
-// it purges some more, if a target of the pool is nearly full. Safe to retry.
+// To kTrashLimitShard. Purges the pool's oldest files while the trash is above its limit. With
+// `full_target_ids` it purges the oldest files on those targets instead, if the map shows them as nearly
+// full. Safe to retry.
 struct TrimTrashRequest {
   static constexpr MethodId kMethod = 556;
   static constexpr Role kMinimumRole = Role::kUser;
   struct Reply {
-    uint64_t stored_bytes = 0;  // Of the pool's trash, including what this request has purged.
+    uint64_t stored_bytes = 0;    // Of the pool's trash, without `full_target_ids`.
+    bool may_gain_space = false;  // A purge may still free space on `full_target_ids`.
   };
 
   PoolId pool_id{};
-  bool needs_space = false;
+  std::vector<TargetId> full_target_ids;  // Each could take a blob of a waiting writer if it had space.
 };
 
 struct TrashedFile {
@@ -136,11 +138,15 @@ struct SurveyTrashRequest {
   static constexpr size_t kMaxFileCount = 256;
   struct Reply {
     uint64_t stored_bytes = 0;
-    std::vector<TrashedFile> oldest_files;  // Oldest first, and at most kMaxFileCount.
+    std::vector<TrashedFile> oldest_files;  // Oldest first, from a page of at most kMaxFileCount.
+    std::optional<TrashedFile> next_file;   // The `first_file` of the next page.
   };
 
   PoolId pool_id{};
   std::vector<TrashedFile> purged_files;
+  TrashedFile first_file;
+  // If it is not empty, the reply has only the files with blobs on these targets, and their bytes there.
+  std::vector<TargetId> target_ids;
 };
 
 // Calls TrashTable::mark_enabled(). Safe to retry.

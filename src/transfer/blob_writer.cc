@@ -324,6 +324,7 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
       // A full cluster is reported as full even if some server is also down.
       if (!target_error || target_error->code != ErrorCode::kNoSpace) target_error = error;
       stripe.has_busy_target |= error.code == ErrorCode::kBusy;
+      if (error.code == ErrorCode::kNoSpace) stripe.full_target_ids.push_back((*choices)[index].target_id);
       if (error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kBusy)
         full_target_ids.push_back((*choices)[index].target_id);
       placement.remove_unit(units[index].slot, (*choices)[index].domain_id);
@@ -341,30 +342,44 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
   co_return {};
 }
 
-Task<GetSpaceActivityReply> BlobWriter::get_space_activity() {
-  const auto reply = co_await with_timeout(kSpaceQueryTimeout,
-                                           connection_.call_shard(kRootShard, GetSpaceActivityRequest{}));
-  co_return (reply && *reply) ? **reply : GetSpaceActivityReply{};
+Task<bool> BlobWriter::request_trash_purge(const Stripe& stripe, const ChunkPlacement& placement,
+                                           const StoreOptions& options) {
+  // A move adds no redundancy, so it does not justify a purge.
+  if (options.destination || stripe.full_target_ids.empty()) co_return false;
+  std::vector<TargetId> target_ids = stripe.full_target_ids;
+  const PoolId pool_id = connection_.get_map()->find_target(target_ids.front())->pool_id;
+  // An attempt tries only a part of a large pool.
+  const bool is_list_partial = target_ids.size() >= kMaxExtraFailureCount;
+  for (const TargetInfo& target : connection_.get_map()->targets) {
+    const auto accepts_unit = [&](const PendingUnit& unit) {
+      return target.available_bytes < unit.data.size() && placement.is_allowed(unit.slot, target.domain_id);
+    };
+    if (is_list_partial && target.pool_id == pool_id && std::ranges::any_of(stripe.units, accepts_unit) &&
+        std::ranges::count(options.excluded_target_ids, target.id) == 0)
+      target_ids.push_back(target.id);
+  }
+  co_return co_await reclaim_trash(connection_, pool_id, std::move(target_ids));
 }
 
 Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> units, ChunkPlacement& placement,
                                                     BlobIdSource& blob_ids, StoreOptions options) {
   options.redundancy_bytes = divide_rounding_up(options.redundancy_bytes, units.size());
   const TimePoint deadline = get_time() + options.retry_period;
-  const PoolId pool_id = make_preference(units.front().slot, placement, options).pool_id;
   Stripe stripe{std::move(units)};
   // An attempt fails for good only if it began when no shard was freeing space.
   bool may_gain_space = true;
   for (Backoff backoff(20ms, 500ms);; co_await backoff.wait()) {
     stripe.has_busy_target = false;
+    stripe.full_target_ids.clear();
     const Status status = co_await store_with_failover(stripe, placement, blob_ids, options);
     if (status) co_return stripe.deferral;
     const Error& error = status.error();
     bool has_trash = false;
-    if (error.code == ErrorCode::kNoSpace) has_trash = co_await reclaim_trash(connection_, pool_id);
+    if (error.code == ErrorCode::kNoSpace)
+      has_trash = co_await request_trash_purge(stripe, placement, options);
     if (error.code == ErrorCode::kNoSpace && options.io_class == IoClass::kResync) {
       // The shard retries after kBusy, and reports the file as unplaceable after kNoSpace.
-      if (stripe.has_busy_target || has_trash || (co_await get_space_activity()).is_deleting)
+      if (stripe.has_busy_target || has_trash || (co_await get_space_activity(connection_)).is_deleting)
         co_return Error{ErrorCode::kBusy, error.message};
     }
     const bool has_no_target = error.code == ErrorCode::kRefused && options.allows_weak_placement;
@@ -374,7 +389,7 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
     if (!may_gain_space) co_return error;
     const bool is_rebalancing =
         options.io_class == IoClass::kClient && co_await start_rebalancing(connection_);
-    const GetSpaceActivityReply activity = co_await get_space_activity();
+    const GetSpaceActivityReply activity = co_await get_space_activity(connection_);
     may_gain_space = activity.is_deleting || activity.is_resyncing || is_rebalancing;
     if (may_gain_space) RIDGE_RECORD_BRANCH("writer waited for space");
   }

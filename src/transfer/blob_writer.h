@@ -85,8 +85,9 @@ class BlobWriter {
   struct Stripe {
     std::vector<PendingUnit> units;  // Those that are not stored yet.
     Deferral deferral = Deferral::kGranted;
-    bool has_busy_target = false;  // In the last attempt.
-    int move_count = 0;            // The attempts that left a slow target.
+    bool has_busy_target = false;           // In the last attempt.
+    std::vector<TargetId> full_target_ids;  // Those that answered kNoSpace in the last attempt.
+    int move_count = 0;                     // The attempts that left a slow target.
   };
 
   struct LoadCheck {
@@ -124,7 +125,9 @@ class BlobWriter {
   // Stores what it can without waiting.
   Task<Status> store_with_failover(Stripe& stripe, ChunkPlacement& placement, BlobIdSource& blob_ids,
                                    StoreOptions options);
-  Task<GetSpaceActivityReply> get_space_activity();
+  // For an attempt that ended with kNoSpace. Returns true if a purge of the trash makes a retry useful.
+  Task<bool> request_trash_purge(const Stripe& stripe, const ChunkPlacement& placement,
+                                 const StoreOptions& options);
 
   ClusterConnection& connection_;
   TargetMonitor monitor_;

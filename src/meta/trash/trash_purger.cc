@@ -1,10 +1,8 @@
 #include "meta/trash/trash_purger.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <spdlog/spdlog.h>
 
 #include "cluster/trash_space.h"
-#include "layout/pools.h"
 #include "meta/namespace/operations.h"
 #include "meta/records.h"
 
@@ -15,45 +13,13 @@ constexpr size_t kExpiryBatchSize = 128;
 constexpr Duration kCheckInterval = 1s;
 // A pool can shrink, so its limit is also checked while the trash does not grow.
 constexpr Duration kIdleTrimInterval = 60s;
-constexpr Duration kSurveyTimeout = 3s;
 // For the expiry of directories while a shard does not answer.
 constexpr Duration kExpiryRetryInterval = 30s;
-// Writers get this fraction of the limit in each interval, so that they see the freed space before more goes.
-constexpr uint64_t kDemandDivisor = 10;
-constexpr Duration kDemandInterval = 1s;
-// The map's free space is approximate, so a target counts as nearly full with this fraction of its capacity.
-constexpr uint64_t kNearlyFullDivisor = 8;
-
-bool has_nearly_full_target(const ClusterMap& map, PoolId pool_id) {
-  return std::ranges::any_of(map.targets, [&](const TargetInfo& target) {
-    return target.pool_id == pool_id && is_target_usable(target) &&
-           target.available_bytes <= std::max(target.capacity_bytes / kNearlyFullDivisor, 2 * kChunkSize);
-  });
-}
-
-// Adds the oldest files of `surveys` to `requests` until they have `byte_count` bytes. Returns their bytes.
-uint64_t select_oldest_files(std::span<const SurveyTrashRequest::Reply> surveys, uint64_t byte_count,
-                             std::span<SurveyTrashRequest> requests) {
-  std::vector<std::pair<TrashedFile, size_t>> files;
-  for (size_t index = 0; index < surveys.size(); ++index) {
-    for (const TrashedFile& file : surveys[index].oldest_files) files.emplace_back(file, index);
-  }
-  std::ranges::stable_sort(files, {}, [](const auto& file) { return file.first.deletion_time; });
-  uint64_t selected_bytes = 0;
-  for (const auto& [file, index] : files) {
-    if (selected_bytes >= byte_count) break;
-    selected_bytes += file.stored_bytes;
-    requests[index].purged_files.push_back(file);
-    // That shard's further files may be older than the remaining ones.
-    if (requests[index].purged_files.size() == SurveyTrashRequest::kMaxFileCount) break;
-  }
-  return selected_bytes;
-}
 
 }  // namespace
 
 void TrashPurger::add_handlers(RpcService& service) {
-  service.add_handler(this, &TrashPurger::trim_pool);
+  service.add_handler(&trimmer_, &TrashTrimmer::trim_pool);
   service.add_handler(this, &TrashPurger::survey_pool);
   service.add_handler(this, &TrashPurger::find_children);
 }
@@ -127,7 +93,8 @@ Task<> TrashPurger::purge_empty_directories(std::vector<TrashRecord> directories
 
 Task<FindTrashChildrenRequest::Reply> TrashPurger::find_shard_children(ShardId shard_id,
                                                                        FindTrashChildrenRequest request) {
-  auto reply = co_await with_timeout(kSurveyTimeout, shard_.get_connection().call_shard(shard_id, request));
+  auto reply =
+      co_await with_timeout(kTrashSurveyTimeout, shard_.get_connection().call_shard(shard_id, request));
   if (reply && *reply) co_return std::move(**reply);
   FindTrashChildrenRequest::Reply assumed_reply;
   for (const InodeId directory_id : request.directory_ids)
@@ -170,69 +137,16 @@ Task<> TrashPurger::request_trims() {
 
 Task<Result<SurveyTrashRequest::Reply>> TrashPurger::survey_pool(const Identity& identity,
                                                                  SurveyTrashRequest request) {
+  using Survey = SurveyTrashRequest::Reply;
   const auto survey = [&](RequestContext& context) -> Result<Survey> {
     if (services_.lifetime.may_lack_links()) return Survey();
     for (const TrashedFile& file : request.purged_files)
       table_.purge_file(context.transaction, request.pool_id, file);
-    const auto total = table_.get_stored_bytes().find(request.pool_id);
-    if (total == table_.get_stored_bytes().end()) return Survey();
-    return Survey{total->second, TrashTable::list_oldest_files(context.transaction, request.pool_id,
-                                                               SurveyTrashRequest::kMaxFileCount)};
+    return table_.survey_files(context.transaction, request);
   };
+  if (request.first_file.inode_id != InodeId{}) co_await shard_.wait_for_scan_turn();
   if (!request.purged_files.empty()) co_await shard_.get_leadership().wait_for_capacity();
   co_return co_await shard_.run_read<Survey>(identity, {}, InodeId{}, survey);
-}
-
-Task<TrashPurger::Survey> TrashPurger::survey_shard(ShardId shard_id, SurveyTrashRequest request) {
-  auto reply = co_await with_timeout(kSurveyTimeout, shard_.get_connection().call_shard(shard_id, request));
-  co_return (reply && *reply) ? std::move(**reply) : Survey();
-}
-
-Task<> TrashPurger::purge_oldest_files(PoolId pool_id, Pool& pool) {
-  std::vector<SurveyTrashRequest> requests(shard_.get_map().get_shard_count(), {pool_id});
-  uint64_t purged_bytes = 0;
-  for (uint64_t selected_bytes = 1; selected_bytes > 0; purged_bytes += selected_bytes) {
-    const TimePoint start_time = get_time();
-    std::vector<Task<Survey>> calls;
-    calls.reserve(requests.size());
-    for (uint32_t index = 0; index < requests.size(); ++index)
-      calls.push_back(survey_shard(ShardId{index + 1}, std::exchange(requests[index], {pool_id})));
-    const std::vector<Survey> surveys = co_await when_all(std::move(calls));
-    uint64_t stored_bytes = 0;
-    for (const Survey& survey : surveys) stored_bytes += survey.stored_bytes;
-    pool.stored_bytes = stored_bytes + purged_bytes;
-    pool.survey_time = start_time;
-    const uint64_t excess_bytes =
-        stored_bytes - std::min(stored_bytes, get_trash_limit(shard_.get_map(), pool_id));
-    selected_bytes = select_oldest_files(surveys, std::max(excess_bytes, pool.demanded_bytes), requests);
-    pool.demanded_bytes -= std::min(pool.demanded_bytes, selected_bytes);
-  }
-  pool.demanded_bytes = 0;
-  if (purged_bytes == 0) co_return;
-  spdlog::info("purged the oldest {} bytes of the trash of pool {} before their expiry", purged_bytes,
-               get_pool_name(shard_.get_map(), pool_id));
-}
-
-Task<Result<TrimTrashRequest::Reply>> TrashPurger::trim_pool(const Identity& /*identity*/,
-                                                             TrimTrashRequest request) {
-  if (shard_.get_id() != kTrashLimitShard || find_pool(shard_.get_map(), request.pool_id) == nullptr) {
-    co_return make_error(ErrorCode::kInvalidArgument, "shard {} does not limit the trash of pool {}",
-                         shard_.get_id(), request.pool_id);
-  }
-  std::unique_ptr<Pool>& slot = pools_[request.pool_id];
-  if (!slot) slot = std::make_unique<Pool>();
-  Pool& pool = *slot;
-  const TimePoint arrival_time = get_time();
-  const Semaphore::Permit permit = co_await pool.mutex.acquire();
-  if (request.needs_space && get_time() >= pool.next_demand_time &&
-      has_nearly_full_target(shard_.get_map(), request.pool_id)) {
-    pool.demanded_bytes = get_trash_limit(shard_.get_map(), request.pool_id) / kDemandDivisor + 1;
-    pool.next_demand_time = get_time() + kDemandInterval;
-  }
-  // Concurrent requests share a survey.
-  if (pool.demanded_bytes > 0 || pool.survey_time <= arrival_time)
-    co_await purge_oldest_files(request.pool_id, pool);
-  co_return TrimTrashRequest::Reply{pool.stored_bytes};
 }
 
 }  // namespace ridge

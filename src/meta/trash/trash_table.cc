@@ -1,8 +1,10 @@
 #include "meta/trash/trash_table.h"
 
+#include <cmath>
+
 #include "base/simulation_hooks.h"
 #include "layout/pools.h"
-#include "meta/files/file_keys.h"
+#include "meta/files/target_index.h"
 #include "meta/namespace/operations.h"
 #include "meta/records.h"
 
@@ -10,6 +12,7 @@ namespace ridge {
 namespace {
 
 constexpr uint64_t kPoolShareDivisor = 10;
+constexpr size_t kSurveyPageSize = RIDGE_STEP_SIZE(SurveyTrashRequest::kMaxFileCount);
 
 enum class TrashPositionKind : uint8_t { kName = 0, kAlias };
 static_assert(kFirstAliasPosition.front() == static_cast<char>(TrashPositionKind::kAlias));
@@ -66,6 +69,27 @@ std::vector<TrashCharge> compute_charges(const FileLayout& layout) {
     charge->stored_bytes += get_content_usage({&mirror, 1}, data_bytes).stored_bytes;
   }
   return charges;
+}
+
+// Returns the share of the file's blobs that are on `target_ids`.
+double measure_target_share(Transaction& transaction, const Inode& inode, const TargetSet& target_ids) {
+  uint64_t total_count = 0;
+  uint64_t selected_count = 0;
+  const auto count_blobs = [&](TargetId target_id, uint64_t blob_count) {
+    total_count += blob_count;
+    if (target_ids.contains(target_id)) selected_count += blob_count;
+  };
+  if (inode.contents.first_chunk)
+    visit_blobs(*inode.contents.first_chunk, [&](const BlobRef& blob) { count_blobs(blob.target_id, 1); });
+  // The index has the later chunks of a file in groups of their own.
+  scan_key_suffixes(transaction, make_key(FileKey::kTargetGroup, inode.id), make_key(ChunkIndex{1}),
+                    [&](std::string_view /*suffix*/, std::string_view value) {
+                      const auto counts = decode_record<TargetCounts>(value);
+                      for (size_t index = 0; index < counts.target_ids.size(); ++index)
+                        count_blobs(counts.target_ids[index], counts.blob_counts[index]);
+                      return true;
+                    });
+  return static_cast<double>(selected_count) / static_cast<double>(std::max<uint64_t>(total_count, 1));
 }
 
 }  // namespace
@@ -264,14 +288,32 @@ std::vector<TrashRecord> TrashTable::list_expiring_entries(Transaction& transact
   return records;
 }
 
-std::vector<TrashedFile> TrashTable::list_oldest_files(Transaction& transaction, PoolId pool_id,
-                                                       size_t limit) {
-  std::vector<TrashedFile> files;
-  scan_key_suffixes(transaction, make_age_prefix(pool_id), {}, [&](auto /*suffix*/, std::string_view value) {
-    files.push_back(decode_record<TrashedFile>(value));
-    return files.size() < limit;
-  });
-  return files;
+SurveyTrashRequest::Reply TrashTable::survey_files(Transaction& transaction,
+                                                   const SurveyTrashRequest& request) {
+  const auto total = stored_bytes_.find(request.pool_id);
+  if (total == stored_bytes_.end()) return {};
+  SurveyTrashRequest::Reply reply{total->second};
+  scan_key_suffixes(transaction, make_age_prefix(request.pool_id),
+                    make_key(encode_time(request.first_file.deletion_time), request.first_file.inode_id),
+                    [&](std::string_view /*suffix*/, std::string_view value) {
+                      const auto file = decode_record<TrashedFile>(value);
+                      if (reply.oldest_files.size() == kSurveyPageSize)
+                        reply.next_file = file;
+                      else
+                        reply.oldest_files.push_back(file);
+                      return !reply.next_file;
+                    });
+  if (request.target_ids.empty()) return reply;
+  const TargetSet target_ids(request.target_ids.begin(), request.target_ids.end());
+  for (TrashedFile& file : reply.oldest_files) {
+    const Inode inode = expect_value(shard_.get_inodes().load(transaction, file.inode_id));
+    uint64_t byte_count = 0;
+    for (const TrashCharge& charge : inode.trash_charges) byte_count += charge.stored_bytes;
+    file.stored_bytes = static_cast<uint64_t>(
+        std::ceil(static_cast<double>(byte_count) * measure_target_share(transaction, inode, target_ids)));
+  }
+  std::erase_if(reply.oldest_files, [](const TrashedFile& file) { return file.stored_bytes == 0; });
+  return reply;
 }
 
 bool TrashTable::has_entries(Transaction& transaction) const {

@@ -59,7 +59,7 @@ class TrashTable {
   void postpone_expiry(Transaction& transaction, TrashRecord record, WallTime expiry_time);
   // Removes the entry, and erases the inode if nothing else keeps it.
   void purge_entry(Transaction& transaction, const TrashRecord& record);
-  // Does nothing if the file has left the trash since list_oldest_files() returned it.
+  // Does nothing if the file has left the trash since survey_files() returned it.
   void purge_file(Transaction& transaction, PoolId pool_id, const TrashedFile& file);
 
   static std::optional<TrashRecord> find_entry(Transaction& transaction, const TrashEntryId& id);
@@ -72,7 +72,7 @@ class TrashTable {
   static std::vector<TrashRecord> list_expiring_entries(Transaction& transaction, WallTime end_time,
                                                         size_t limit,
                                                         const std::optional<TrashRecord>& previous = {});
-  static std::vector<TrashedFile> list_oldest_files(Transaction& transaction, PoolId pool_id, size_t limit);
+  SurveyTrashRequest::Reply survey_files(Transaction& transaction, const SurveyTrashRequest& request);
   // These return the violations for `ridge fsck`. The second takes a row of ExtendedKey::kTrashEntry.
   static std::vector<std::string> check_inode(Transaction& transaction, const Inode& inode);
   std::vector<std::string> check_entry(Transaction& transaction, std::string_view value);
