@@ -33,6 +33,8 @@ class LeaderTerm final : public Leadership, private Transaction {
   void seal_batch();
   // Resumes the transactions that are committed or confirmed, and drops the applied batches.
   void report_progress();
+  // True while background work waits after a slow transaction.
+  bool is_background_paused() const { return get_time() < background_resume_time_; }
 
   ShardId get_shard_id() const override { return options_.shard_id; }
   uint64_t get_term() const override { return term_; }

@@ -68,9 +68,11 @@ void Replica::track_stalls() {
   const bool is_blocked = is_group_blocked(shard_id_);
   const bool is_series_start = is_blocked && stall_tick_count_ == 0;
   if (is_series_start) slow_read_number_ = store_.get_read_count();
+  // The pause after a slow scan step is as long as the step, so counting it would cancel that stall.
+  const bool is_paused = leader_term_ && leader_term_->is_background_paused();
   if (is_apply_stalled_ || is_series_start || (is_blocked && slow_read_number_ != store_.get_read_count()))
     stall_tick_count_ = std::min(stall_tick_count_ + 1, kMaxStallTicks);
-  else if (stall_tick_count_ > 0 && !is_blocked)
+  else if (stall_tick_count_ > 0 && !is_blocked && !is_paused)
     --stall_tick_count_;
   if (stall_tick_count_ == kMaxStallTicks && std::exchange(remaining_slow_ticks_, kSlowTicks) == 0)
     spdlog::warn("group {}: the store is slow, so this node avoids the leadership", shard_id_);

@@ -11,7 +11,6 @@ from pathlib import Path
 import pytest
 from file_trees import write_files
 from harness import COMMAND_TIMEOUT_S, Cluster, wait_until
-from known_issues import check_outcome, mark_known_issue
 
 pytestmark = [pytest.mark.slow, pytest.mark.skipif(os.geteuid() != 0, reason="tracing a node needs root")]
 
@@ -19,6 +18,13 @@ pytestmark = [pytest.mark.slow, pytest.mark.skipif(os.geteuid() != 0, reason="tr
 def find_leader(cluster):
     rows = cluster.run_json("metadata", "replicas", exit_code=None)
     return next((row["node"] for row in rows if row.get("role") == "leader" and row["shard"] == 1), None)
+
+
+def find_fullest_server(cluster):
+    """The failure of a server without blobs would need no scan."""
+    [(server, _)] = Counter(name for layout in cluster.run_json("layout", "-r", "ridge:/old")
+                            for mirror in layout["mirrors"] for name in mirror["servers"]).most_common(1)
+    return server
 
 
 @pytest.fixture
@@ -62,14 +68,11 @@ def delay_metadata_reads(cluster, delay_us):
             tracer.terminate()
 
 
-@mark_known_issue("a leader with slow reads may keep the leadership", is_deterministic=False)
 def test_leader_with_slow_reads_hands_over(cluster, tmp_path):
     write_files(tmp_path / "source", 15_000, max_size=100)
     cluster.run("cp", "-r", tmp_path / "source", "ridge:/old")
     cluster.wait_for_resync()
-    # A server without blobs would need no scan.
-    [(server, _)] = Counter(name for layout in cluster.run_json("layout", "-r", "ridge:/old")
-                            for mirror in layout["mirrors"] for name in mirror["servers"]).most_common(1)
+    server = find_fullest_server(cluster)
     # 80 MB exceed the store's write buffer, so the files are then in tables.
     mount_point = cluster.mount()
     for index in range(1300):
@@ -86,11 +89,7 @@ def test_leader_with_slow_reads_hands_over(cluster, tmp_path):
         try:
             cluster.run_local("kill", server)
             cluster.run("server", "fail", server)
-            try:
-                wait_until(lambda: find_leader(cluster) not in (None, leader), "another node leads", 60)
-            except AssertionError:
-                check_outcome(find_leader(cluster) == leader, False)
-                raise
+            wait_until(lambda: find_leader(cluster) not in (None, leader), "another node leads", 60)
             cluster.write_file("/new", b"new bytes")
         finally:
             tracer.terminate()
@@ -122,10 +121,11 @@ def test_only_metadata_node_serves_requests_during_a_slow_scan(single_shard_clus
     (tmp_path / "new").write_bytes(b"contents")
     cluster.run("cp", "-r", tmp_path / "source", "ridge:/old")
     cluster.wait_for_resync()
+    server = find_fullest_server(cluster)
     flush_metadata_to_tables(cluster)
     with delay_metadata_reads(cluster, 300_000):
-        cluster.run_local("kill", "storage-0")
-        cluster.run("server", "fail", "storage-0")
+        cluster.run_local("kill", server)
+        cluster.run("server", "fail", server)
         for index in range(5):
             time.sleep(2)  # Spreads the writes over the scan.
             # A mount's call fails with EIO after 60 s.
