@@ -14,9 +14,10 @@ from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, SOURCE_DIRECTORY, wait_u
 pytestmark = pytest.mark.slow
 
 
-def follow_runbook(cluster, heading, block_index):
+def follow_runbook(cluster, heading, block_index, server_names=("storage-3",)):
     section = (SOURCE_DIRECTORY / "docs/runbook.md").read_text().split(f"## {heading}\n")[1].split("\n## ")[0]
     block = re.findall(r"```sh\n(.*?)```", section, re.DOTALL)[block_index]
+    block = block.replace("storage-3", " ".join(server_names))
     subprocess.run(["bash", "-euxo", "pipefail", "-c", block], check=True, timeout=COMMAND_TIMEOUT_S,
                    env={**cluster.environment, "PATH": f"{BUILD_DIRECTORY}:{os.environ['PATH']}"})
 

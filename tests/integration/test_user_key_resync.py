@@ -1,8 +1,9 @@
 """Writers with user keys store their own redundancy, on real processes."""
 
-from file_trees import MIB, write_files
-from harness import COMMAND_TIMEOUT_S, wait_until
+from file_trees import MIB, make_bytes, write_files
+from harness import COMMAND_TIMEOUT_S, repeat_in_background, wait_until
 from test_monitoring import get_http_address, scrape_metrics
+from test_power_cut import follow_runbook
 from test_security import create_user, make_public_directory
 
 FILE_COUNT = 100
@@ -46,3 +47,32 @@ def test_server_loss_during_user_bursts_hides_no_damage(start_cluster, tmp_path)
     assert paths
     result = cluster.run("cat", *(f"ridge:{path}" for path in paths))
     assert result.stdout == b"".join(expected[path] for path in paths)
+
+
+def test_runbook_repairs_four_destroyed_servers_while_a_user_writes(start_cluster):
+    cluster = start_cluster("--group-size", 6, storage_count=12)
+    make_public_directory(cluster, "/public")
+    cluster.run("policy", "set", "ridge:/public", "--ec", "2+2", "--sync", "immediate")
+    user = create_user(cluster, 1001)
+    names_by_group = {}
+    for row in cluster.run_json("server", "list"):
+        names_by_group.setdefault(row["placement_group"], []).append(row["name"])
+    destroyed_names = [name for names in names_by_group.values() for name in names[:2]]
+    assert len(destroyed_names) == 4
+    files = {}
+
+    def write_file():
+        path = f"/public/{len(files)}"
+        contents = make_bytes(100_000, path)
+        user.write_file(path, contents)
+        files[path] = contents
+
+    with repeat_in_background(write_file):
+        wait_until(lambda: len(files) >= 20, "the user has saved files")
+        cluster.run_local("wipe", *destroyed_names)
+        file_count = len(files)
+        follow_runbook(cluster, "A server is destroyed", 0, destroyed_names)
+        wait_until(lambda: len(files) >= file_count + 5, "the user has saved more files")
+    assert cluster.run_json("lost", "list") == []
+    assert {layout["fault_tolerance"] for layout in cluster.run_json("layout", "-r", "ridge:/public")} == {2}
+    assert user.run("cat", *(f"ridge:{path}" for path in files)).stdout == b"".join(files.values())
