@@ -21,7 +21,8 @@ namespace {
 std::string select_config_path(const GlobalOptions& global, const Operand& first_operand) {
   const char* variable = std::getenv(kConfigVariable);
   if (!global.config_path.empty() || (variable != nullptr && *variable != '\0')) return global.config_path;
-  return ::access(first_operand.mount_config_path.c_str(), R_OK) == 0 ? first_operand.mount_config_path : "";
+  const std::string& path = first_operand.mount_config_path;
+  return ::access(path.c_str(), R_OK) == 0 && load_client_config(path) ? path : "";
 }
 
 bool is_selected(const Selection& selection, FileType type) {
@@ -109,10 +110,14 @@ Task<Status> FileBatch::connect_and_run(const Body& body) {
     co_return make_error(ErrorCode::kInvalidArgument, "--files-from {} has no PATH", arguments_.list_path);
   if (!first_operand) co_return {};
   const std::string config_path = select_config_path(global_, *first_operand);
-  if (options_.works_without_key && global_.config_path.empty() &&
-      (!first_operand->mount_config_path.empty() || first_operand->error) && !load_client_config(config_path))
+  const bool is_mounted = !first_operand->mount_config_path.empty() || first_operand->error;
+  Result<std::unique_ptr<Session>> session = co_await Session::connect(
+      config_path, options_.timeout, load_client_config, is_mounted ? first_operand->text : ".");
+  // The mount has refused a channel, or the command has not found the mount.
+  if (options_.works_without_key && is_mounted && config_path.empty() &&
+      (session.has_error_code(ErrorCode::kNotPermitted) || (!session && first_operand->error)))
     co_return co_await body(*this);
-  RIDGE_CO_ASSIGN(session_, co_await Session::connect(config_path, options_.timeout));
+  RIDGE_CO_ASSIGN(session_, std::move(session));
   resolver_.emplace(*session_);
   co_return co_await body(*this);
 }

@@ -20,7 +20,7 @@ struct FileCommandOptions {
   bool is_quiet = false;     // Successes have a line of text only with --verbose.
   bool writes_data = false;  // Standard output carries file contents, so results never go there.
   std::optional<Duration> timeout;
-  // If no configuration is readable and the first PATH is inside a mount, the body runs without a Session.
+  // Without a key and a MountChannel, the body runs without a Session if the first PATH is inside a mount.
   bool works_without_key = false;
   bool requires_operand = false;  // An empty --files-from is an error.
 };

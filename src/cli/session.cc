@@ -1,5 +1,6 @@
 #include "cli/session.h"
 
+#include "cli/mount_channel.h"
 #include "client/process_identity.h"
 #include "config/node_config.h"
 #include "config/quantities.h"
@@ -59,15 +60,26 @@ Result<ConnectionOptions> load_recovery_config(const std::string& path) {
 
 Task<Result<std::unique_ptr<Session>>> Session::connect(std::string config_path,
                                                         std::optional<Duration> timeout,
-                                                        ConfigLoader load_config) {
-  RIDGE_CO_ASSIGN(ConnectionOptions options, load_config(config_path));
+                                                        ConfigLoader load_config, std::string local_path) {
+  Result<ConnectionOptions> config = load_config(config_path);
+  std::unique_ptr<MountChannel> channel;
+  if (config_path.empty() &&
+      (config.has_error_code(ErrorCode::kNotFound) || config.has_error_code(ErrorCode::kPermissionDenied))) {
+    RIDGE_CO_ASSIGN(channel, co_await MountChannel::open(std::move(local_path)));
+    if (channel != nullptr) config = channel->make_connection_options();
+  }
+  RIDGE_CO_ASSIGN(ConnectionOptions options, std::move(config));
   if (timeout) options.connect_timeout = std::max(options.connect_timeout, *timeout);
   RIDGE_CO_ASSIGN(std::unique_ptr<Client> client, co_await Client::connect({.connection = options}));
-  co_return std::unique_ptr<Session>(new Session(std::move(client), options));
+  co_return std::unique_ptr<Session>(new Session(std::move(channel), std::move(client), options));
 }
 
-Session::Session(std::unique_ptr<Client> client, const ConnectionOptions& options)
-    : client_(std::move(client)),
+Session::~Session() = default;
+
+Session::Session(std::unique_ptr<MountChannel> channel, std::unique_ptr<Client> client,
+                 const ConnectionOptions& options)
+    : channel_(std::move(channel)),
+      client_(std::move(client)),
       connect_timeout_(options.connect_timeout),
       credentials_(get_command_credentials(options.key.identity)),
       file_admin_(client_->get_shard_caller(), credentials_) {}

@@ -12,6 +12,8 @@
 
 namespace ridge {
 
+class MountChannel;
+
 using ConfigLoader = Result<ConnectionOptions> (*)(const std::string& path);
 
 // Like load_client_config(), but `path` may also be a node configuration, which gives a key of Role::kServer.
@@ -23,10 +25,12 @@ Result<ConnectionOptions> load_recovery_config(const std::string& path);
 class Session {
  public:
   // `config_path` is the argument of `load_config`. A command with a `timeout` waits that long for a
-  // leader.
+  // leader. If `config_path` is empty and no key is readable, it connects through the mount of `local_path`.
   static Task<Result<std::unique_ptr<Session>>> connect(std::string config_path,
                                                         std::optional<Duration> timeout,
-                                                        ConfigLoader load_config = load_client_config);
+                                                        ConfigLoader load_config = load_client_config,
+                                                        std::string local_path = ".");
+  ~Session();
 
   Client& get_client() { return *client_; }
   NamespaceClient& get_namespace() { return client_->get_namespace(); }
@@ -38,8 +42,10 @@ class Session {
   Task<Status> check_reachability();
 
  private:
-  Session(std::unique_ptr<Client> client, const ConnectionOptions& options);
+  Session(std::unique_ptr<MountChannel> channel, std::unique_ptr<Client> client,
+          const ConnectionOptions& options);
 
+  std::unique_ptr<MountChannel> channel_;  // Null with a key.
   std::unique_ptr<Client> client_;
   Duration connect_timeout_;
   Credentials credentials_;

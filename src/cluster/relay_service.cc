@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cluster/map_changes.h"
-#include "protocol/relay_messages.h"
+#include "protocol/command_messages.h"
 
 namespace ridge {
 namespace {
@@ -37,12 +37,29 @@ Task<Result<RelayedMessage>> run_delegated_request(RpcServer* server, const Iden
   co_return RelayedMessage::wrap_message(std::move(reply));
 }
 
+Task<Result<RelayedMessage>> run_request_as_user(RpcServer* server, const Identity& mount,
+                                                 CallAsUserRequest request) {
+  Identity user = mount;
+  user.key_id = convert_user_call_key_id(mount.key_id, request.user_id);
+  user.role = Role::kUser;
+  user.user_id = request.user_id;
+  user.group_ids = std::move(request.group_ids);
+  user.name = fmt::format("{} (for uid {} without a key)", mount.name, user.user_id);
+  return run_delegated_request(server, mount,
+                               {std::move(user), request.route, request.method, std::move(request.message)});
+}
+
 }  // namespace
+
+void add_user_call_handler(RpcService& node_service, RpcServer& server) {
+  node_service.add_handler<CallAsUserRequest>(std::bind_front(run_request_as_user, &server));
+}
 
 void add_relay_handlers(RpcService& node_service, RpcServer& server,
                         const std::unique_ptr<ClusterConnection>& connection) {
   node_service.add_handler<RelayRequest>(std::bind_front(relay_request, std::cref(connection)));
   node_service.add_handler<DelegatedRequest>(std::bind_front(run_delegated_request, &server));
+  add_user_call_handler(node_service, server);
 }
 
 }  // namespace ridge

@@ -11,4 +11,7 @@ namespace ridge {
 void add_relay_handlers(RpcService& node_service, RpcServer& server,
                         const std::unique_ptr<ClusterConnection>& connection);
 
+// Handles CallAsUserRequest. add_relay_handlers() includes it.
+void add_user_call_handler(RpcService& node_service, RpcServer& server);
+
 }  // namespace ridge

@@ -11,7 +11,6 @@
 #include "protocol/write_set_messages.h"
 
 namespace ridge {
-namespace {
 
 void set_load_labels(ConnectionOptions& options) {
   std::array<char, kMaxLoadNameLength + 1> host_name{};
@@ -20,8 +19,6 @@ void set_load_labels(ConnectionOptions& options) {
   const char* job_id = std::getenv(kJobVariable);
   options.load_owner = {::geteuid(), job_id != nullptr ? job_id : ""};
 }
-
-}  // namespace
 
 Result<std::string> find_client_config(const std::string& path) {
   const char* variable = std::getenv(kConfigVariable);

@@ -17,6 +17,9 @@ Result<std::string> find_client_config(const std::string& path);
 // Reads the file that find_client_config(path) names. See docs/configuration.md. It needs no Runtime.
 Result<ConnectionOptions> load_client_config(const std::string& path);
 
+// Sets the host, user and job to which the load of this process is attributed.
+void set_load_labels(ConnectionOptions& options);
+
 // Returns the contents of a client configuration file, which include the key.
 std::string format_client_config(const ConnectionOptions& options);
 

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "client/namespace/lock_inheritance.h"
+#include "fuse/command_server.h"
 #include "fuse/fuse_channel.h"
 #include "fuse/host_requirements.h"
 #include "fuse/mount_identity.h"
@@ -24,17 +25,46 @@ namespace ridge {
 namespace {
 
 // Options for mount(8) or systemd, and those that name the default behaviour.
-constexpr auto kIgnoredOptions = std::to_array<std::string_view>(
-    {"", "defaults", "auto", "noauto", "nofail", "_netdev", "user", "users", "nouser", "owner", "group",
-     "async", "atime", "relatime", "nodiratime", "default_permissions"});
-constexpr auto kFuseOptions = std::to_array<std::string_view>(
-    {"ro", "rw", "suid", "nosuid", "dev", "nodev", "exec", "noexec", "noatime", "sync", "dirsync"});
+constexpr auto kIgnoredOptions = std::to_array<std::string_view>({"",
+                                                                  "defaults",
+                                                                  "auto",
+                                                                  "noauto",
+                                                                  "nofail",
+                                                                  "_netdev",
+                                                                  "user",
+                                                                  "users",
+                                                                  "nouser",
+                                                                  "owner",
+                                                                  "group",
+                                                                  "relatime",
+                                                                  "nodiratime",
+                                                                  "default_permissions",
+                                                                  "diratime",
+                                                                  "norelatime",
+                                                                  "strictatime",
+                                                                  "nostrictatime",
+                                                                  "lazytime",
+                                                                  "nolazytime",
+                                                                  "iversion",
+                                                                  "noiversion",
+                                                                  "nomand",
+                                                                  "silent",
+                                                                  "loud",
+                                                                  "sloppy"});
+constexpr auto kFuseOptions =
+    std::to_array<std::string_view>({"ro", "rw", "suid", "nosuid", "dev", "nodev", "exec", "noexec", "atime",
+                                     "noatime", "sync", "async", "dirsync"});
 
 constexpr Duration kInheritanceTimeout = 2s;
 constexpr size_t kMaxNotificationThreadCount = 64;
 constexpr size_t kMaxRefreshThreadCount = 16;
 // The reply threads, and a few in each pool with their isolated threads.
 constexpr size_t kMinThreadCount = 24;
+
+bool is_ignored_option(std::string_view name) {
+  return std::ranges::count(kIgnoredOptions, name) > 0 || name.starts_with("x-") || name.starts_with("X-") ||
+         name.starts_with("comment=") || name.starts_with("user=");
+}
 
 // Under SCHED_BATCH a request does not preempt its caller, so the mount handles more requests for each
 // wake-up (journal/172-mount-small-files.md). A refusal costs only that gain.
@@ -76,11 +106,13 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
   FuseKernelCache kernel_cache(session, refresh_threads, notification_threads, options.mount_point);
   // The unmount would wait for a reply while another process keeps the connection open.
   const absl::Cleanup stop_watchdog = [&watchdog] { watchdog.stop_process(); };
+  CommandServer command_server(options.client.connection, client.get_connection(), inspector);
   MountContext context{.client = client,
                        .channel = channel,
                        .kernel_cache = kernel_cache,
                        .inspector = inspector,
                        .page_watchdog = watchdog};
+  context.queries.set_channels(command_server);
   Dispatcher dispatcher(context);
   if (options.uses_directory_aliases) context.directory_nodes.enable_aliases();
   context.defers_creates = options.client.defers_creates;
@@ -130,8 +162,7 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
       options.uses_directory_aliases = true;
     } else if (std::ranges::count(kFuseOptions, name) > 0) {
       options.fuse_options.push_back(name);
-    } else if (std::ranges::count(kIgnoredOptions, name) == 0 && !name.starts_with("x-") &&
-               !name.starts_with("comment=") && !name.starts_with("user=")) {
+    } else if (!is_ignored_option(name) && std::ranges::count(names, "sloppy") == 0) {
       return make_error(ErrorCode::kInvalidArgument,
                         "unknown mount option '{}'; the options are allow_other, noallow_other, leases, "
                         "noleases, nopolling, deferred_creates, parallel_renames, {}",

@@ -4,6 +4,7 @@
 #include <limits>
 #include <ranges>
 
+#include "cluster/relay_service.h"
 #include "layout/pools.h"
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
@@ -91,6 +92,7 @@ class StorageThread {
     });
 
     node_service_.emplace(server_, kNodeRoute);
+    add_user_call_handler(*node_service_, server_);
     resync_worker_.emplace(*connection_, *node_service_, [this] { return get_writer_idle_time(); });
     node_service_->add_handler<ProbeTargetsRequest>(this, &StorageThread::probe_targets);
     node_service_->add_handler<GetTargetStatusRequest>(this, &StorageThread::get_target_status);

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "protocol/command_messages.h"
 #include "replica/stored_value.h"
 #include "runtime/runtime.h"
 
@@ -38,6 +39,11 @@ void KeyRegistry::record_use(const Identity& identity) {
       keys_.size() >= kMaxListedKeyCount) {
     return;
   }
+  // Nobody holds the key under which a mount calls as a user.
+  const auto mount_key = keys_.find(convert_user_call_key_id(identity.key_id, identity.user_id));
+  if (identity.role == Role::kUser && mount_key != keys_.end() &&
+      mount_key->second.identity.role >= Role::kMount)
+    return;
   const KeyInfo& key = keys_[identity.key_id] = {identity, get_runtime().get_wall_time()};
   state_.put_value(make_key(kKeyPrefix, identity.key_id), encode(key), /*should_raise_epoch=*/false);
   leadership_.begin_transaction();

@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "rpc/call_forwarder.h"
 #include "rpc/client_connection.h"
 #include "rpc/dispatcher.h"
 
@@ -34,6 +35,9 @@ class RpcClient::Implementation {
   Task<Result<ReceivedMessage>> call(Address address, Route route, MethodId method, EncodedMessage request,
                                      CallOptions options) {
     RIDGE_CO_TRY(check_message_size("request", request.fields.size(), request.attachments.size()));
+    if (forwarder_ != nullptr)
+      co_return co_await forwarder_->forward_call(std::move(address), route, method, std::move(request),
+                                                  options);
     if (const auto entry = local_dispatchers_.find(address); entry != local_dispatchers_.end()) {
       co_return co_await call_local(entry->second, route, method, std::move(request), options.timeout);
     }
@@ -131,6 +135,7 @@ class RpcClient::Implementation {
 
   Key key_;
   TransportOptions options_;
+  CallForwarder* const forwarder_ = CallForwarder::find_current();
   absl::flat_hash_map<Address, std::shared_ptr<RpcDispatcher>> local_dispatchers_;
   absl::flat_hash_map<Address, std::shared_ptr<ClientConnection>> connections_by_address_;
   // Every open connection, retired ones included, in a deterministic order.

@@ -376,6 +376,12 @@ Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string nam
     reply_with_xattr_bytes(request, text, capacity);
     co_return {};
   }
+  if (name == kChannelQuery) {
+    QueryService& queries = request.get_context().queries;
+    reply_with_xattr_bytes(
+        request, queries.open_channel(inode_id, request.get_user_id(), request.get_thread_id()), capacity);
+    co_return {};
+  }
   if (name.starts_with(kQueryPrefix) || name == kLocationQuery) {
     std::string reply;
     RIDGE_CO_TRY(co_await request.run_until_interrupted(request.get_context().queries.answer_query(
@@ -402,6 +408,8 @@ Task<Status> handle_listxattr(Request& request, InodeId inode_id, size_t capacit
 
 Task<Status> handle_setxattr(Request& request, InodeId inode_id, std::string name,
                              std::optional<std::string> value, int flags) {
+  if (name == kChannelQuery && value)
+    co_return request.get_context().queries.allow_changes(inode_id, request.get_user_id(), *value);
   RIDGE_CO_TRY(check_xattr_namespace(name));
   XattrCondition condition = XattrCondition::kNone;
   if ((flags & XATTR_CREATE) != 0) condition = XattrCondition::kCreate;

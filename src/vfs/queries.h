@@ -1,7 +1,9 @@
 #pragma once
 
 // Commands without a key ask a mount by reading extended attributes that are not stored. The mount acts with
-// the credentials of the reading process. Each value is an encoded QueryReply.
+// the credentials of the reading process. Each value is an encoded QueryReply. The queries with kQueryPrefix
+// serve the commands that cannot get a CommandChannel, as in a container with only a subdirectory of the
+// store.
 
 #include <optional>
 #include <string>
@@ -9,6 +11,7 @@
 
 #include "base/result.h"
 #include "protocol/mirror_messages.h"
+#include "runtime/network.h"
 
 namespace ridge {
 
@@ -27,6 +30,18 @@ inline constexpr char kWaitQueryPrefix[] = "ridge.wait.";
 inline constexpr char kRequestCountsQuery[] = "ridge.requests";
 // DirectoryLocation. The kernel requires no read permission for a name in the namespace "system".
 inline constexpr char kLocationQuery[] = "system.ridge.location";
+// CommandChannel. Only the root directory has it, so the caller has a mount of the whole store. The channel
+// is read-only until its user sets the attribute to `socket_name`, which the kernel refuses on a read-only
+// mount.
+inline constexpr char kChannelQuery[] = "system.ridge.channel";
+
+// Permits one connection to the mount, on which it serves ForwardCallRequest.
+struct CommandChannel {
+  std::string socket_name;
+  Key key;  // Valid for this connection only.
+  std::vector<Address> meta_addresses;
+  Duration shard_timeout{};
+};
 
 struct DirectoryLocation {
   uint64_t cluster_id = 0;

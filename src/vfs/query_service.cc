@@ -21,6 +21,21 @@ std::string encode_reply(Result<Value> result) {
 
 }  // namespace
 
+Status QueryService::check_channel_inode(InodeId inode_id) const {
+  if (inode_id == kRootInode && channels_ != nullptr) return {};
+  return make_error(ErrorCode::kNotPermitted, "inode {} is not the root directory of the store", inode_id);
+}
+
+std::string QueryService::open_channel(InodeId inode_id, uint32_t user_id, pid_t thread_id) {
+  const Status status = check_channel_inode(inode_id);
+  return encode_reply<CommandChannel>(status ? channels_->open_channel(user_id, thread_id) : status.error());
+}
+
+Status QueryService::allow_changes(InodeId inode_id, uint32_t user_id, const std::string& socket_name) {
+  RIDGE_TRY(check_channel_inode(inode_id));
+  return channels_->allow_changes(user_id, socket_name);
+}
+
 Task<Status> QueryService::answer_query(Credentials credentials, InodeId inode_id, std::string name,
                                         std::string& reply) {
   absl::string_view argument = name;

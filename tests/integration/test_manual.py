@@ -9,15 +9,25 @@ import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
 from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, RIDGE, SOURCE_DIRECTORY, Cluster
 
 PAGES = sorted([*SOURCE_DIRECTORY.glob("*.md"), *SOURCE_DIRECTORY.glob("docs/**/*.md")])
+from user_host import USER_ID, mount_for_users
+
+MPI_SETTINGS = {"OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
+                "OMPI_MCA_rmaps_base_oversubscribe": "1", "OMPI_MCA_btl": "self,vader",
+                "OMPI_MCA_oob_tcp_if_include": "lo"}
+
+
+def read_shell_blocks(name: str) -> str:
+    blocks = re.findall(r"```sh\n(.*?)```", (SOURCE_DIRECTORY / "docs" / name).read_text(), re.DOTALL)
+    assert blocks
+    return "".join(blocks)
 
 
 def run_page(name: str, directory: Path, environment: dict[str, str]) -> None:
-    blocks = re.findall(r"```sh\n(.*?)```", (SOURCE_DIRECTORY / "docs" / name).read_text(), re.DOTALL)
-    assert blocks
-    subprocess.run(["bash", "-euxo", "pipefail", "-c", "".join(blocks)], cwd=directory, check=True,
+    subprocess.run(["bash", "-euxo", "pipefail", "-c", read_shell_blocks(name)], cwd=directory, check=True,
                    env={**environment, "PATH": f"{BUILD_DIRECTORY}:{os.environ['PATH']}"},
                    timeout=COMMAND_TIMEOUT_S)
 
@@ -52,13 +62,21 @@ def test_mirror_and_monitoring_pages(start_cluster: Callable[..., Cluster], tmp_
     assert [mirror["kind"] for mirror in cluster.get_layout("/run7/step-120/a.nc")["mirrors"]] == ["data"] * 2
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as other users")
+def test_checkpoint_job_of_a_user_without_a_key(start_cluster: Callable[..., Cluster]) -> None:
+    with mount_for_users(start_cluster()) as host:
+        home = host.make_home(USER_ID)
+        environment = MPI_SETTINGS | {"HOME": str(home), "PATH": f"{host.directory}:/usr/bin:/bin"}
+        host.run_program("bash", "-euxo", "pipefail", "-c", read_shell_blocks("parallel-io.md"), cwd=home,
+                         env=environment)
+        assert os.listdir(home / "checkpoints") == ["step-2"]
+        assert (home / "checkpoints/step-2/state.bin").read_bytes() == struct.pack("d", 2) * 400_000
+
+
 def test_checkpoint_job(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster()
     mount_point = cluster.mount()
-    mpi_settings = {"OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
-                    "OMPI_MCA_rmaps_base_oversubscribe": "1", "OMPI_MCA_btl": "self,vader",
-                    "OMPI_MCA_oob_tcp_if_include": "lo"}
-    run_page("parallel-io.md", mount_point, cluster.environment | mpi_settings)
+    run_page("parallel-io.md", mount_point, cluster.environment | MPI_SETTINGS)
     assert os.listdir(mount_point / "checkpoints") == ["step-2"]
     assert (mount_point / "checkpoints/step-2/state.bin").read_bytes() == struct.pack("d", 2) * 400_000
 

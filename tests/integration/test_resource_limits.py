@@ -9,6 +9,7 @@ import pytest
 from file_trees import CHUNK_SIZE, make_bytes, read_files, write_files
 from harness import BUILD_DIRECTORY, IS_SANITIZED, make_command, make_environment
 from known_issues import check_outcome, mark_known_issue
+from user_host import WITHOUT_CHANNEL
 
 
 def prevent_new_threads():
@@ -75,7 +76,8 @@ def test_wait_without_a_key_takes_more_directories_than_descriptors(shared_mount
     for path in paths:
         path.mkdir()
         (path / "file").touch()
-    result = subprocess.run(["prlimit", "--nofile=64", *make_command("resync", "wait", *paths)],
+    result = subprocess.run([*WITHOUT_CHANNEL, "prlimit", "--nofile=64",
+                             *make_command("resync", "wait", *paths)],
                             env=make_environment(tmp_path / "absent.toml"))
     assert result.returncode == 0
 
@@ -87,7 +89,8 @@ def test_wait_without_a_key_notices_that_a_closed_directory_was_replaced(start_c
     for path in paths:
         path.mkdir()
     (paths[-1] / "file").touch()
-    command = ["prlimit", "--nofile=64", *make_command("resync", "wait", "--json", "--files-from", "-")]
+    command = [*WITHOUT_CHANNEL, "prlimit", "--nofile=64",
+               *make_command("resync", "wait", "--json", "--files-from", "-")]
     with subprocess.Popen(command, env=make_environment(tmp_path / "absent.toml"), stdin=subprocess.PIPE,
                           stdout=subprocess.PIPE, bufsize=0) as process:
         process.stdin.write("".join(f"{path}\n" for path in paths).encode())

@@ -14,6 +14,7 @@
 #include <cstring>
 #include <system_error>
 
+#include "runtime/real/local_socket.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/real/resolver.h"
 #include "runtime/real/unique_descriptor.h"
@@ -94,8 +95,15 @@ Result<std::vector<Endpoint>> resolve_address(const Address& address, int flags)
 
 class SocketStream final : public RawStream {
  public:
-  SocketStream(UniqueDescriptor socket, DescriptorWatcher watcher, const Endpoint& remote_endpoint)
-      : socket_(std::move(socket)), watcher_(std::move(watcher)), remote_endpoint_(remote_endpoint) {}
+  SocketStream(UniqueDescriptor socket, DescriptorWatcher watcher, const Endpoint& remote_endpoint,
+               Event* closed = nullptr)
+      : socket_(std::move(socket)),
+        watcher_(std::move(watcher)),
+        remote_endpoint_(remote_endpoint),
+        closed_(closed) {}
+  ~SocketStream() override {
+    if (closed_ != nullptr) closed_->set();
+  }
 
   SendQueue& get_send_queue() { return send_queue_; }
 
@@ -165,6 +173,7 @@ class SocketStream final : public RawStream {
   UniqueDescriptor socket_;
   DescriptorWatcher watcher_;
   Endpoint remote_endpoint_;
+  Event* closed_;
   SendQueue send_queue_{.descriptor = socket_.get()};
   // The last read was short, so the next one would fail with EAGAIN unless it waits first.
   bool is_drained_ = true;
@@ -219,6 +228,12 @@ Task<Result<std::unique_ptr<SocketStream>>> connect_to_endpoint(Endpoint endpoin
 
 }  // namespace
 
+Result<std::unique_ptr<RawStream>> make_local_stream(UniqueDescriptor socket, Event* closed) {
+  RIDGE_ASSIGN(DescriptorWatcher watcher, DescriptorWatcher::create(socket.get()));
+  return std::make_unique<SocketStream>(std::move(socket), std::move(watcher),
+                                        Endpoint(boost::asio::ip::address_v4::loopback(), 0), closed);
+}
+
 RealNetwork::RealNetwork(Resolver& resolver) : resolver_(resolver) { ++network_count; }
 RealNetwork::~RealNetwork() { --network_count; }
 
@@ -242,6 +257,11 @@ Result<std::unique_ptr<Listener>> RealNetwork::listen(const Address& address) {
 }
 
 Task<Result<std::unique_ptr<RawStream>>> RealNetwork::connect(Address address) {
+  if (address.host.starts_with(kLocalSocketPrefix)) {
+    Result<UniqueDescriptor> socket = connect_to_local_socket(address.host);
+    if (!socket) co_return Error{ErrorCode::kUnreachable, socket.error().message};
+    co_return make_local_stream(std::move(*socket));
+  }
   Result<std::vector<Endpoint>> endpoints = resolve_address(address, AI_NUMERICHOST);
   if (!endpoints) {
     RIDGE_CO_ASSIGN(const std::vector<std::string> hosts, co_await resolver_.resolve_host(address.host));

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from file_trees import write_files
 from harness import make_command, make_environment, run_ridge, wait_until
+from user_host import WITHOUT_CHANNEL
 
 
 @pytest.mark.parametrize("has_key", [True, False])
@@ -79,7 +80,7 @@ def test_wait_without_a_key_keeps_the_directory_that_its_path_named(start_cluste
     cluster.run("cp", "-r", tmp_path / "source", "ridge:/run")
     directory = cluster.mount() / "run"
     last_name = [path.name for path in directory.iterdir() if path.stat().st_size > 0][-1]
-    command = make_command("resync", "wait", directory, "--timeout", "10s")
+    command = [*WITHOUT_CHANNEL, *make_command("resync", "wait", directory, "--timeout", "10s")]
     with subprocess.Popen(command, env=make_environment(tmp_path / "absent.toml")) as process:
         links = Path(f"/proc/{process.pid}/fd")
         wait_until(lambda: process.poll() is not None or directory in map(Path.resolve, links.iterdir()),
