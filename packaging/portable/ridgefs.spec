@@ -41,6 +41,7 @@ fi
 %files
 /usr/bin/ridge
 /usr/sbin/mount.fuse.ridge
+/usr/sbin/mount.ridge
 /usr/include/ridge
 /usr/lib/systemd/system/ridge-*
 /usr/lib64/cmake/ridge
