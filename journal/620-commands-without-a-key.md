@@ -25,3 +25,19 @@ would have shared one limit. Each uid now has its own id.
 
 The three older queries remain for callers with only a subdirectory, or another network namespace. To serve the former, every request of a shard
 would have to check a root inode in the identity, also for uid 0.
+
+## Cost
+
+Seconds for 100,000 files of 100 bytes in 100 directories, in three alternating runs. One host ran all processes, at a load of 35 to 55 on 32 cores.
+
+| Command | User key | No key |
+| --- | --- | --- |
+| `du` | 0.79, 1.01, 0.64 | 0.70, 1.32, 0.76 |
+| `find --min-size` | 0.31, 0.39, 0.26 | 0.29, 0.35, 0.44 |
+| `rm -r` | 1.84, 2.21, 2.60 | 2.02, 2.22, 2.46 |
+| `resync wait` | 0.05, 0.10, 0.07 | 0.07, 0.05, 0.16 |
+| `layout -r` | 1.89, 1.94, 2.09 | 2.48, 2.58, 2.69 |
+| `mirror set -r` | 2.22, 3.10, 3.44 | 3.33, 3.93, 4.30 |
+| `mirror verify -r` | 3.67, 3.56, 5.13 | 6.39, 6.17, 9.59 |
+
+Commands with requests for each file are slower. The mount spent 0.84 s of CPU time on `layout -r`, with a flat profile of encoding and coroutine frames.

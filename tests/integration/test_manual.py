@@ -11,10 +11,9 @@ from pathlib import Path
 
 import pytest
 from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, RIDGE, SOURCE_DIRECTORY, Cluster
-
-PAGES = sorted([*SOURCE_DIRECTORY.glob("*.md"), *SOURCE_DIRECTORY.glob("docs/**/*.md")])
 from user_host import USER_ID, mount_for_users
 
+PAGES = sorted([*SOURCE_DIRECTORY.glob("*.md"), *SOURCE_DIRECTORY.glob("docs/**/*.md")])
 MPI_SETTINGS = {"OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
                 "OMPI_MCA_rmaps_base_oversubscribe": "1", "OMPI_MCA_btl": "self,vader",
                 "OMPI_MCA_oob_tcp_if_include": "lo"}
