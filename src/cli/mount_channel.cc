@@ -26,13 +26,12 @@ bool is_read_only(const std::string& path) {
 
 // It blocks.
 Result<std::optional<CommandChannel>> request_channel(std::filesystem::path path) {
-  struct stat status{};
-  while (::stat(path.c_str(), &status) != 0) {
-    if (path == ".") return std::nullopt;
-    path = path.has_parent_path() && path.has_relative_path() ? path.parent_path() : ".";
-  }
   RIDGE_ASSIGN(const MountTable table, MountTable::load());
-  if (!table.find_config_path(status.st_dev)) return std::nullopt;
+  struct stat status{};
+  while (::stat(path.c_str(), &status) != 0 || !table.find_config_path(status.st_dev)) {
+    if (path == "." || path == path.root_path()) return std::nullopt;
+    path = path.has_parent_path() ? path.parent_path() : ".";
+  }
   std::vector<std::string> roots;
   for (const std::string& mount_point : table.list_mount_points("/")) {
     struct stat root_status{};
@@ -43,7 +42,7 @@ Result<std::optional<CommandChannel>> request_channel(std::filesystem::path path
     return make_error(ErrorCode::kNotPermitted,
                       "only a subdirectory of the store is mounted here, so this command needs a key");
   }
-  RIDGE_ASSIGN(const CommandChannel channel, query_mount<CommandChannel>(roots.front(), kChannelQuery));
+  RIDGE_ASSIGN(CommandChannel channel, query_mount<CommandChannel>(roots.front(), kChannelQuery));
   if (is_read_only(path)) return channel;
   for (const std::string& root : roots) {
     const std::string& name = channel.socket_name;

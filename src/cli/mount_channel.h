@@ -12,8 +12,8 @@ namespace ridge {
 // user. See fuse/command_server.h.
 class MountChannel final : public CallForwarder {
  public:
-  // Opens a channel to the mount of `local_path`, or of the nearest existing directory above it. Returns null
-  // if that is on another file system.
+  // Opens a channel to the mount of `local_path`, or else of its longest prefix that is inside a mount.
+  // Returns null if there is none.
   static Task<Result<std::unique_ptr<MountChannel>>> open(std::string local_path);
 
   // For the ClusterConnection that uses the channel. No server accepts its key.

@@ -1,6 +1,7 @@
 #include "base/checksum.h"
 #include "cluster/map_changes.h"
 #include "meta/namespace/peer_messages.h"
+#include "protocol/command_messages.h"
 #include "protocol/directory_time_messages.h"
 #include "protocol/failed_save_messages.h"
 #include "protocol/key_messages.h"
@@ -57,6 +58,27 @@ SIMULATION_TEST_F(UserKey, CannotReadAnotherUsersFileWhateverItAsserts) {
   EXPECT_TRUE(summary.chunks.empty());
   CO_ASSERT_ASSIGN(const FileContents contents, co_await owner->get_file({}, private_link));
   EXPECT_EQ(contents.data.to_string(), kPrivateText);
+}
+
+SIMULATION_TEST_F(UserKey, IsWhatAMountBecomesInACallAsAUser) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_ASSIGN(const auto mount, co_await connect_client({.key_id = 1U << 20, .role = Role::kMount}));
+  CO_ASSERT_ASSIGN(const GetLayoutReply layout, co_await get_private_layout(*owner));
+  const BlobRef& blob = get_first_blob(layout);
+  const Address address = admin->get_connection().get_map()->find_target(blob.target_id)->address;
+  const auto call_as_user = [&](Client& client, Route route, const auto& request) {
+    return client.get_connection().get_rpc_client().call(
+        address, kNodeRoute,
+        CallAsUserRequest{
+            1001, {1001}, route, request.kMethod, RelayedMessage::wrap_message(encode_message(request))});
+  };
+  const Route route = get_route(blob.target_id);
+  EXPECT_OK(co_await call_as_user(*mount, route, GetTargetLoadRequest{}));
+  EXPECT_ERROR(co_await call_as_user(*other_user, route, GetTargetLoadRequest{}), kDenied);
+  EXPECT_ERROR(co_await call_as_user(*mount, kNodeRoute, CallAsUserRequest{}), kDenied);
+  for (const uint64_t capability :
+       {uint64_t{0}, find_capability(layout.chunks[0].capabilities, blob.blob_id)})
+    EXPECT_ERROR(co_await call_as_user(*mount, route, make_read_request(blob, capability)), kDenied);
 }
 
 SIMULATION_TEST_F(UserKey, ReadsABlobOnlyWithItsOwnCapabilityForThatBlob) {
