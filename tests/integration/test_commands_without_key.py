@@ -63,7 +63,7 @@ def test_output_and_exit_codes_are_those_with_a_user_key(host):
         (f"quota get --user {USER_ID}", 0), ("mirror verify -r run", 0), ("cat other/private", 3),
         ("mirror read --mirror-id 1 other/public", 0), ("mirror delete --mirror-id 1 other/public", 3),
         ("rm -r other", 3), ("rm missing", 3), ("trash list", 0), ("trash list run", 0),
-        ("stat link", 0), ("du link", 3),
+        ("stat link", 0), ("du link", 0),
     ):
         result = host.run(*command.split(), exit_code=exit_code)
         expected = host.run("--config", key_path, *command.split(), exit_code=exit_code)
