@@ -169,7 +169,7 @@ def test_acl_above_the_limit_is_refused(directories):
 
 
 def test_permission_checks_send_no_request_for_an_acl(start_cluster):
-    mount_point = start_cluster(storage_count=1).mount()
+    mount_point = start_cluster(storage_count=1).mount("-o", "noleases")
     mount_point.chmod(0o777)
     samples = []
     for owner_id in (0, 1001):

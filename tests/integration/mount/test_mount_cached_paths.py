@@ -160,7 +160,7 @@ def test_path_into_another_mount_follows_a_rename(start_cluster) -> None:
 
 @pytest.mark.parametrize("name", ["stat", "open", "create", "unlink", "rename", "mkdir"])
 def test_request_count_does_not_depend_on_the_depth(start_cluster, name: str) -> None:
-    mount_point = start_cluster(storage_count=2).mount()
+    mount_point = start_cluster(storage_count=2).mount("-o", "noleases")
     read_counts = []
     for depth in (1, 8):
         leaf = make_tree(mount_point.joinpath(*[f"depth-{depth}"] * depth))
