@@ -127,6 +127,7 @@ class LostFileLister {
 
  private:
   static void merge_entry(DamagedFile& file, const DamagedFile& entry) {
+    file.path = entry.path;
     file.lost_ranges = unite_ranges(file.lost_ranges, entry.lost_ranges);
     file.unavailable_ranges = unite_ranges(file.unavailable_ranges, entry.unavailable_ranges);
     for (const TargetId target_id : entry.target_ids) {
@@ -135,7 +136,8 @@ class LostFileLister {
   }
 
   Task<> report_file(InodeId inode_id, ListedFile file, Status& status) {
-    const Result<std::string> path = co_await client_.get_path(inode_id);
+    Result<std::string> path = file.damage.path.empty() ? file.flag.path : file.damage.path;
+    if (path->empty()) path = co_await client_.get_path(inode_id);
     if (path.has_error_code(ErrorCode::kStaleHandle)) co_return;
     if (!path && !path.has_error_code(ErrorCode::kNotFound)) {
       status = path.error();

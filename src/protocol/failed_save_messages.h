@@ -40,6 +40,7 @@ struct FlaggedFile {
   InodeId inode_id{};
   FailedSave failed_save = FailedSave::kNone;
   uint64_t size = 0;
+  std::string path;  // Only for a user key.
 };
 
 struct ListFailedSavesReply {
@@ -47,10 +48,10 @@ struct ListFailedSavesReply {
   std::optional<InodeId> next_inode_id;  // Absent at the end.
 };
 
-// Lists a page of the flagged files that have a name.
+// Lists a page of the flagged files that have a name. See DamageFilter for user keys.
 struct ListFailedSavesRequest {
   static constexpr MethodId kMethod = 524;
-  static constexpr Role kMinimumRole = Role::kAdmin;
+  static constexpr Role kMinimumRole = Role::kUser;
   using Reply = ListFailedSavesReply;
 
   InodeId first_inode_id{};

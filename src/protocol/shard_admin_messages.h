@@ -176,6 +176,7 @@ struct DamagedFile {
   RangeList lost_ranges;
   RangeList unavailable_ranges;
   std::vector<TargetId> target_ids;  // They hold the blobs that cannot be read.
+  std::string path;                  // Only for a user key.
 };
 
 struct ListDamagedFilesReply {
@@ -185,10 +186,10 @@ struct ListDamagedFilesReply {
   bool is_partial = false;         // A restarted target is still being asked for its blobs.
 };
 
-// Lists a page of the files that have bytes which cannot be read.
+// Lists a page of the files that have bytes which cannot be read. See DamageFilter for user keys.
 struct ListDamagedFilesRequest {
   static constexpr MethodId kMethod = 563;
-  static constexpr Role kMinimumRole = Role::kAdmin;
+  static constexpr Role kMinimumRole = Role::kUser;
   using Reply = ListDamagedFilesReply;
 
   uint64_t map_epoch = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "layout/health.h"
+#include "meta/files/damage_filter.h"
 #include "meta/lifecycle/lifecycle_index.h"
 
 namespace ridge {
@@ -100,7 +101,7 @@ Task<Result<EmptyReply>> AdminService::apply_map(const Identity& /*identity*/, A
   co_return EmptyReply();
 }
 
-Task<Result<ListDamagedFilesReply>> AdminService::list_damaged_files(const Identity& /*identity*/,
+Task<Result<ListDamagedFilesReply>> AdminService::list_damaged_files(const Identity& identity,
                                                                      ListDamagedFilesRequest request) {
   RIDGE_CO_TRY(co_await state_.adopt_map(request.map_epoch));
   ListDamagedFilesReply reply{.next_cursor = std::move(request.cursor)};
@@ -128,6 +129,7 @@ Task<Result<ListDamagedFilesReply>> AdminService::list_damaged_files(const Ident
       if (count > 0) reply.files.push_back(std::move(damage));
     }
   } while (!reply.next_cursor.empty() && range_count < kMaxDamagedPageRangeCount && get_time() < deadline);
+  RIDGE_CO_TRY(co_await DamageFilter(state_, identity).filter_files(reply.files));
   co_await wait_for_earlier_commits(state_.leadership);
   co_return reply;
 }

@@ -339,6 +339,8 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                TrimTrashRequest::kMethod,
                                                ListUnprotectedFilesRequest::kMethod,
                                                GetShardStatusRequest::kMethod,
+                                               ListDamagedFilesRequest::kMethod,
+                                               ListFailedSavesRequest::kMethod,
                                                WaitForShardRequest::kMethod,
                                                CountExposedFilesRequest::kMethod,
                                                WaitForInvalidationRequest::kMethod,

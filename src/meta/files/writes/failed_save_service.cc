@@ -2,6 +2,7 @@
 
 #include "base/simulation_hooks.h"
 #include "meta/audit_scope.h"
+#include "meta/files/damage_filter.h"
 #include "meta/files/file_edit.h"
 
 namespace ridge {
@@ -94,7 +95,7 @@ Task<Result<DismissFailedSaveReply>> FailedSaveService::dismiss_flag(const Ident
                                                                        request.inode_id, clear_flag);
 }
 
-Task<Result<ListFailedSavesReply>> FailedSaveService::list_files(const Identity& /*identity*/,
+Task<Result<ListFailedSavesReply>> FailedSaveService::list_files(const Identity& identity,
                                                                  ListFailedSavesRequest request) {
   ListFailedSavesReply reply;
   Transaction& transaction = state_.leadership.begin_transaction();
@@ -108,6 +109,7 @@ Task<Result<ListFailedSavesReply>> FailedSaveService::list_files(const Identity&
       reply.files.push_back({inode_id, inode->contents.layout.failed_save, inode->contents.layout.size});
   }
   co_await state_.leadership.commit_transaction();
+  RIDGE_CO_TRY(co_await DamageFilter(state_, identity).filter_files(reply.files));
   co_return reply;
 }
 
