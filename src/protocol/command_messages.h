@@ -27,7 +27,8 @@ struct ForwardCallRequest {
 // Returns the id of the key under which the mount's key `key_id` calls as `user_id`, so that users share no
 // session, capability, job or limit. Given that id, it returns the mount's.
 constexpr uint64_t convert_user_call_key_id(uint64_t key_id, uint32_t user_id) {
-  return key_id ^ (uint64_t{user_id} + 1);
+  constexpr uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;  // Keeps the result far from small ids.
+  return key_id ^ ((uint64_t{user_id} + 1) * kOddMultiplier);
 }
 
 // From the mount to a server, which treats the carried request as one from a key of Role::kUser.
