@@ -88,14 +88,14 @@ Task<std::vector<std::string>> list_silent_meta_nodes(const ConnectionOptions& o
 }
 
 Result<ExitCode> run_status(const GlobalOptions& global) {
-  RIDGE_ASSIGN(const ConnectionOptions options, load_client_config(global.config_path));
+  const Result<ConnectionOptions> options = load_client_config(global.config_path);
   Json status;
   Result<ExitCode> result = run_cluster_command(global, std::bind_front(fetch_status, std::ref(status)));
-  if (result.has_error_code(ErrorCode::kTimeout) || result.has_error_code(ErrorCode::kUnreachable)) {
+  if (options && !result && is_outage(result.error())) {
     status = {{"summary", "unknown: the root group does not answer"},
               {"counts_are_lower_bounds", true},
               {"unavailable_shards", {0}},
-              {"down_meta_nodes", RealRuntime().run(list_silent_meta_nodes(options))}};
+              {"down_meta_nodes", RealRuntime().run(list_silent_meta_nodes(*options))}};
   } else if (!result) {
     return result;
   }

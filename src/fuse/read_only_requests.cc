@@ -7,6 +7,7 @@
 #include "protocol/failed_save_messages.h"
 #include "protocol/file_messages.h"
 #include "protocol/lease_messages.h"
+#include "protocol/lifecycle_messages.h"
 #include "protocol/limit_messages.h"
 #include "protocol/load_messages.h"
 #include "protocol/maintenance_messages.h"
@@ -42,7 +43,7 @@ constexpr auto kReadOnlyMethods = list_methods<
     GetPartitionTimesRequest, GetXattrRequest, ListXattrsRequest, GetLayoutRequest, ReadBlobRequest,
     WaitForFileRequest, ListUnprotectedFilesRequest, ListMovedInodesRequest, ListDamagedFilesRequest,
     ListFailedSavesRequest, GetQuotaRequest, GetOwnerQuotaRequest, GetSpaceLimitsRequest, ListTrashRequest,
-    GetTrashRetentionRequest, GetTreeTotalsRequest, PollTreeJobRequest>();
+    GetTrashRetentionRequest, GetTreeTotalsRequest, GetLifecycleRulesRequest, PollTreeJobRequest>();
 
 bool is_direct_read_only_request(MethodId method, const ReceivedMessage& message) {
   if (method != StartTreeJobRequest::kMethod) return std::ranges::count(kReadOnlyMethods, method) > 0;

@@ -63,7 +63,8 @@ def test_output_and_exit_codes_are_those_with_a_user_key(host):
         (f"quota get --user {USER_ID}", 0), ("mirror verify -r run", 0), ("cat other/private", 3),
         ("mirror read --mirror-id 1 other/public", 0), ("mirror delete --mirror-id 1 other/public", 3),
         ("rm -r other", 3), ("rm missing", 3), ("trash list", 0), ("trash list run", 0),
-        ("stat link", 0), ("du link", 0),
+        ("stat link", 0), ("du link", 0), ("lifecycle get run", 0), ("lifecycle list", 0),
+        ("lifecycle set other --expire-after 90d", 3), ("lost list", 0),
     ):
         result = host.run(*command.split(), exit_code=exit_code)
         expected = host.run("--config", key_path, *command.split(), exit_code=exit_code)
@@ -77,6 +78,8 @@ def test_user_changes_own_files_and_is_audited(host):
     path = home / "run/a"
     host.run("policy", "set", home, "-N", 3, cwd="/")
     assert host.cluster.run_json("policy", "get", home)[0]["mirror_count"] == 3
+    host.run("lifecycle", "set", home, "--expire-after", "90d")
+    assert host.run_json("lifecycle", "get", home)[0]["set_by"] == USER_ID
     host.run("mirror", "create", "-N", 2, home / "new")
     assert (home / "new").stat().st_uid == USER_ID
     host.run("mirror", "extend", path)
@@ -136,7 +139,8 @@ def test_read_only_mount_permits_only_reads(host):
     write_files(host.root / "run", USER_ID, "a")
     host.cluster.wait_for_resync()
     script = 'mount -i -o remount,bind,ro "$0"; cd "$0"'
-    for command in ("du run", "find run", "mirror verify run/a", "resync wait run", "trash list", "ls run"):
+    for command in ("du run", "find run", "mirror verify run/a", "resync wait run", "trash list", "ls run",
+                    "lifecycle list", "lost list", "policy get run", "quota get run", "status", "df"):
         run_in_mount_namespace(host, script, *command.split())
     for command in ("rm -r run", "rm run/a", "policy set run -N 1", "mirror delete --mirror-id 1 run/a"):
         assert b"read-only" in run_in_mount_namespace(host, script, *command.split(), exit_code=3).stderr
