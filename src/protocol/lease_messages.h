@@ -1,6 +1,6 @@
 #pragma once
 
-// Leases let a client answer reads from its cache (docs/namespace.md#leases).
+// Leases let a client answer reads from its cache (docs/leases.md#metadata-leases).
 //
 // A session that has leases on a shard is a holder there. The client uses a lease only while the holder's
 // short validity period runs, which each LeaseGrant extends. The shard reveals a conflicting change only once

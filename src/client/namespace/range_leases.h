@@ -26,7 +26,7 @@ class WriteBuffers {
   }
 };
 
-// Orders a mount's buffered writes with the calls of other clients (docs/namespace.md#range-leases).
+// Orders a mount's buffered writes with the calls of other clients (docs/leases.md#range-leases).
 // ContentLeases delivers its recalls. Cancel all calls before destroying it.
 class RangeLeases {
  public:

@@ -1,7 +1,7 @@
 #pragma once
 
 // The rules that order changes of a file's contents with the writes that mounts have buffered
-// (docs/namespace.md#range-leases). Each function runs in a request's transaction, before its writes. After
+// (docs/leases.md#range-leases). Each function runs in a request's transaction, before its writes. After
 // kBusy the shard runs the request's body again once a lease has ended.
 
 #include "meta/shard.h"

@@ -5,7 +5,7 @@
 
 namespace ridge {
 
-// The leases under which mounts buffer writes (docs/namespace.md#range-leases).
+// The leases under which mounts buffer writes (docs/leases.md#range-leases).
 //
 // They are only in the leader's memory. For the next leader, each file that a stored holder's session has
 // open for writing counts as leased whole, until it has reclaimed its range leases or the session has ended.
