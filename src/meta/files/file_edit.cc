@@ -44,6 +44,26 @@ FileEdit::FileEdit(FileState& state, Transaction& transaction, Inode& inode)
     editor_.set_minimum_version(totals.minimum_version);
 }
 
+FileEdit::FileEdit(FileState& state, Transaction& transaction, Inode& inode, const ChangePermit& permit)
+    : FileEdit(state, transaction, inode) {
+  RIDGE_ASSERT(&permit.get_inode() == &inode);
+  permit_ = &permit;
+}
+
+Status FileEdit::apply_write(FileWrite write) {
+  return editor_.apply_write(std::move(write), [this](uint64_t size) { return permit_->check_size(size); });
+}
+
+Status FileEdit::truncate(uint64_t size) {
+  if (size <= kMaxFileSize) RIDGE_TRY(permit_->check_size(size));  // The editor refuses a larger size.
+  return editor_.truncate(size);
+}
+
+Status FileEdit::begin_replacement(const FileLayout& staging_layout) {
+  RIDGE_TRY(permit_->check_size(staging_layout.size));
+  return editor_.begin_replacement(staging_layout);
+}
+
 std::optional<Chunk> FileEdit::load_chunk(ChunkIndex index) {
   return state_.chunks.load_chunk(transaction_, inode_, index);
 }
@@ -152,6 +172,7 @@ bool FileEdit::finish(const QueueUpdate& update) {
   contents.save_history = {};
   // A new file has no layout before the edit.
   if (contents.layout.data_generation != old_data_generation_ && old_layout_version_ != 0) {
+    RIDGE_ASSERT(permit_ != nullptr);
     // The caller may still clear the set-id bits.
     const bool keeps_attributes = contents.layout.size == old_size_ && inode_.mode == old_mode_ &&
                                   (inode_.mode & (S_ISUID | S_ISGID)) == 0;

@@ -3,7 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "layout/editor.h"
-#include "meta/files/file_state.h"
+#include "meta/files/admission.h"
 
 namespace ridge {
 
@@ -26,10 +26,17 @@ void diverge_from_change_log(InodeContents& contents, uint64_t layout_version);
 // change. If the editor refused, drop it without finish(). It does not store the inode.
 class FileEdit final : public ChunkStore {
  public:
-  // An inode without mirrors is a new file.
+  // An inode without mirrors is a new file. This edit must keep the contents of any other.
   FileEdit(FileState& state, Transaction& transaction, Inode& inode);
+  // This edit may change the contents. `permit` is for `inode`, and must outlive the edit.
+  FileEdit(FileState& state, Transaction& transaction, Inode& inode, const ChangePermit& permit);
 
   LayoutEditor& get_editor() { return editor_; }
+  // The methods of LayoutEditor that can extend the file, with the check of quotas. They need a permit. A
+  // restore is exempt from quotas.
+  Status apply_write(FileWrite write);
+  Status truncate(uint64_t size);
+  Status begin_replacement(const FileLayout& staging_layout);
   bool has_changed_layout() const { return inode_.contents.layout.layout_version != old_layout_version_; }
 
   // Updates the resync queue, the indexes and the counters. Returns true if the inode must be stored.
@@ -66,6 +73,7 @@ class FileEdit final : public ChunkStore {
   FileState& state_;
   Transaction& transaction_;
   Inode& inode_;
+  const ChangePermit* permit_ = nullptr;
   LayoutEditor editor_;
   FileCounts old_counts_;
   uint64_t old_layout_version_;

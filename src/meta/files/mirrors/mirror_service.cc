@@ -306,7 +306,8 @@ Result<ChangeMirrorsReply> MirrorService::decide_change(RequestContext& context,
                                                         const Confirmation& confirmation, Inode* new_inode) {
   const MirrorChange& change = request.change;
   RIDGE_ASSIGN(Inode inode, load_owned_file(context.transaction, context.caller, request.inode_id));
-  RIDGE_TRY(state_.transfers.check_no_transfer(inode.id));
+  RIDGE_ASSIGN(const ChangePermit permit,
+               check_change(state_, context.transaction, inode, ChangeKind::kMirrorChange));
   if (confirmation.cached_inode) inode = *confirmation.cached_inode;
   std::vector<MirrorId> unconfirmed_mirror_ids;
   if (removes_mirror(change)) {
@@ -322,7 +323,7 @@ Result<ChangeMirrorsReply> MirrorService::decide_change(RequestContext& context,
     ReadOnlyChunkStore store(state_, context.transaction, inode);
     LayoutEditor editor(layout, store, state_.map_tracker.update_map(context.transaction));
     RIDGE_TRY(apply_change(editor, layout, change, unconfirmed_mirror_ids));
-    RIDGE_TRY(state_.shard.get_quotas().check_mirrors(context.transaction, inode, layout.mirrors));
+    RIDGE_TRY(permit.check_mirrors(layout.mirrors));
   }
   if (new_inode == nullptr && !change.is_dry_run) {
     FileEdit edit(state_, context.transaction, inode);

@@ -123,8 +123,9 @@ Result<EmptyReply> MirrorService::restore_snapshot(RequestContext& context, cons
                                                    RestoreCheck check) {
   RIDGE_ASSIGN(Inode inode, load_owned_file(context.transaction, context.caller, request.inode_id));
   if (!request.is_dry_run) RIDGE_TRY(recall_range_leases(state_.shard, context, inode.id, {0, kMaxFileSize}));
-  RIDGE_TRY(check_has_all_chunks(inode.contents.layout));
-  FileEdit edit(state_, context.transaction, inode);
+  RIDGE_ASSIGN(const ChangePermit permit,
+               check_change(state_, context.transaction, inode, ChangeKind::kRestore));
+  FileEdit edit(state_, context.transaction, inode, permit);
   const std::shared_ptr<const ClusterMap> map = state_.connection.get_map();
   const ChunkTable::Page page =
       state_.chunks.read_chunks(context.transaction, inode, 0, kEndChunkIndex, kRestorePageSize);

@@ -9,7 +9,6 @@
 #include "meta/files/repair/blob_checker.h"
 #include "meta/intent_locks.h"
 #include "meta/leases/range_lease_service.h"
-#include "meta/quota/quota_enforcer.h"
 
 namespace ridge {
 namespace {
@@ -153,11 +152,6 @@ Status ContentService::check_targets(Transaction& transaction, std::span<const B
   return {};
 }
 
-Status ContentService::check_writable(const Inode& inode, bool is_truncating_open) const {
-  RIDGE_TRY(check_has_all_chunks(inode.contents.layout));
-  return state_.write_holds.check_write(inode, is_truncating_open);
-}
-
 Status ContentService::check_backpressure(const Inode& inode, const FileWrite& write) {
   if (write.chunks.empty()) return {};
   const FileCounts& counts = state_.totals.get().counts;
@@ -199,7 +193,8 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
   RIDGE_TRY(check_targets(transaction, blobs, write.map_epoch));
   RIDGE_TRY(verify_chunks(inode.id, write));
   RIDGE_TRY(state_.late_blobs.check_new_blobs(blobs));
-  RIDGE_TRY(check_writable(inode, options.should_keep_snapshot));
+  const ChangeKind kind = options.should_keep_snapshot ? ChangeKind::kTruncatingOpen : ChangeKind::kWrite;
+  RIDGE_ASSIGN(const ChangePermit permit, check_change(state_, transaction, inode, kind));
   if (Status status = check_backpressure(inode, write); !status) {
     ++state_.statistics.throttled_write_count;
     return status;
@@ -216,19 +211,15 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
       deferred_bytes += count_bytes(chunk.layer.ranges);
     }
   }
-  FileEdit edit(state_, transaction, inode);
+  FileEdit edit(state_, transaction, inode, permit);
   FileLayout& layout = inode.contents.layout;
   if (options.new_file_policy != nullptr) layout = make_file_layout(*options.new_file_policy);
   LayoutEditor& editor = edit.get_editor();
   const bool should_keep_snapshot = options.should_keep_snapshot && write.should_truncate;
-  const auto check_size = [&](uint64_t size) {
-    return state_.shard.get_quotas().check_size(transaction, inode, size);
-  };
   const bool is_append = write.assumed_append_offset && !write.should_truncate;
   const uint64_t byte_count = count_written_bytes(write);
-  const Status status = run_truncation(editor, layout, should_keep_snapshot ? session_id : SessionId{}, [&] {
-    return editor.apply_write(std::move(write), std::cref(check_size));
-  });
+  const Status status = run_truncation(editor, layout, should_keep_snapshot ? session_id : SessionId{},
+                                       [&] { return edit.apply_write(std::move(write)); });
   if (!is_append && options.new_file_policy == nullptr && !blobs.empty())
     state_.layout_holds.record_result(inode.id, session_id, byte_count, status);
   RIDGE_TRY(status);
@@ -244,12 +235,13 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
 
 Status ContentService::truncate_file(Transaction& transaction, Inode& inode, uint64_t size,
                                      SessionId truncating_session_id) {
-  RIDGE_TRY(check_writable(inode, truncating_session_id != SessionId{}));
-  if (size <= kMaxFileSize) RIDGE_TRY(state_.shard.get_quotas().check_size(transaction, inode, size));
-  FileEdit edit(state_, transaction, inode);
+  const ChangeKind kind =
+      truncating_session_id != SessionId{} ? ChangeKind::kTruncatingOpen : ChangeKind::kWrite;
+  RIDGE_ASSIGN(const ChangePermit permit, check_change(state_, transaction, inode, kind));
+  FileEdit edit(state_, transaction, inode, permit);
   LayoutEditor& editor = edit.get_editor();
   const FileLayout& layout = inode.contents.layout;
-  RIDGE_TRY(run_truncation(editor, layout, truncating_session_id, [&] { return editor.truncate(size); }));
+  RIDGE_TRY(run_truncation(editor, layout, truncating_session_id, [&] { return edit.truncate(size); }));
   join_pending_recall(state_.shard.get_leases(), inode.id);
   edit.finish();
   return {};
@@ -374,8 +366,9 @@ Task<Result<ChangeContentsReply>> ContentService::punch_hole(const Identity& ide
         RIDGE_TRY(check_overfull_chunk(inode, index, load_percent));
     }
     RIDGE_TRY(recall_range_leases(state_.shard, context, inode.id, request.range));
-    RIDGE_TRY(check_writable(inode));
-    FileEdit edit(state_, context.transaction, inode);
+    RIDGE_ASSIGN(const ChangePermit permit,
+                 check_change(state_, context.transaction, inode, ChangeKind::kWrite));
+    FileEdit edit(state_, context.transaction, inode, permit);
     RIDGE_TRY(edit.get_editor().punch_hole(request.range));
     join_pending_recall(state_.shard.get_leases(), inode.id);
     edit.finish(get_write_queue_update(inode));

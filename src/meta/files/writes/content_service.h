@@ -39,7 +39,6 @@ class ContentService {
 
  private:
   static Status check_has_link(const Inode& inode, const Link& link);
-  Status check_writable(const Inode& inode, bool is_truncating_open = false) const;
   Status check_backpressure(const Inode& inode, const FileWrite& write);
   Status check_overfull_chunk(const Inode& inode, ChunkIndex index, uint64_t load_percent);
   // Removes background redundancy that does not match, and so leaves it to resync.

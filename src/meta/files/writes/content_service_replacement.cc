@@ -5,7 +5,6 @@
 #include "meta/files/writes/content_service.h"
 #include "meta/intent_locks.h"
 #include "meta/leases/range_lease_service.h"
-#include "meta/quota/quota_enforcer.h"
 
 namespace ridge {
 
@@ -36,16 +35,14 @@ Result<ReplaceContentsReply> ContentService::begin_replacement(RequestContext& c
     return make_error(ErrorCode::kInvalidArgument, "staging_inode_id {} is not an unnamed file",
                       staging_inode.id);
   RIDGE_TRY(recall_range_leases(state_.shard, context, inode.id, {0, kMaxFileSize}));
-  RIDGE_TRY(check_writable(inode));
-  RIDGE_TRY(state_.transfers.check_no_transfer(inode.id));
-  RIDGE_TRY(state_.transfers.check_no_transfer(staging_inode.id));
-  FileEdit edit(state_, transaction, inode);
+  RIDGE_ASSIGN(const ChangePermit permit,
+               check_change(state_, transaction, inode, ChangeKind::kReplacement, &staging_inode));
+  FileEdit edit(state_, transaction, inode, permit);
   if (state_.map_tracker.count_unchecked_targets() > 0)
     return make_error(ErrorCode::kBusy, "the health of staging file {} is not known yet", staging_inode.id);
   const FileLayout& layout = inode.contents.layout;
   const FileLayout& staging_layout = staging_inode.contents.layout;
-  RIDGE_TRY(state_.shard.get_quotas().check_size(transaction, inode, staging_layout.size, &staging_inode));
-  const Status status = edit.get_editor().begin_replacement(staging_layout);
+  const Status status = edit.begin_replacement(staging_layout);
   state_.layout_holds.record_result(inode.id, context.session_id, staging_layout.size, status);
   RIDGE_TRY(status);
 
