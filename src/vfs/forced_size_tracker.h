@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "vfs/caller_inspector.h"
 #include "vfs/inode_refresher.h"
 
@@ -13,39 +11,18 @@ namespace ridge {
 // (journal/bugs/link-lowers-kernel-size.md).
 class ForcedSizeTracker {
  public:
-  // Spans a setattr or link request, for which the kernel holds the inode's lock.
-  class Scope {
-   public:
-    Scope(ForcedSizeTracker& tracker, InodeId inode_id);
-    Scope(const Scope&) = delete;
-    ~Scope();
-
-    // True if the kernel may have got a newer size than `size`, or bytes beyond it.
-    bool may_be_outdated(uint64_t size) const { return other_size_ || page_end_offset_ > size; }
-    // Blocks other attribute replies until the scope ends, and resets may_be_outdated(). Returns the largest
-    // size that the kernel has evidence of.
-    uint64_t begin_refetch();
-
-   private:
-    friend ForcedSizeTracker;
-
-    ForcedSizeTracker& tracker_;
-    const InodeId inode_id_;
-    std::optional<uint64_t> other_size_;
-    uint64_t page_end_offset_ = 0;
-    bool is_exclusive_ = false;
-  };
+  using Scope = ForcedSizeScope;
 
   ForcedSizeTracker(InodeRefresher& refresher, CallerInspector& inspector)
-      : refresher_(refresher), inspector_(inspector) {}
+      : refresher_(refresher), inspector_(inspector), inodes_(refresher.get_inodes()) {}
 
   // Changes the access time of `attributes` by less than a millisecond, which shows when the kernel has
   // applied them. They expire at once, so stat(2) never returns that time.
   void add_marker(Attributes& attributes);
-  // Call it after the kernel has got the reply. `marker` is the access time from add_marker(), if any.
-  void record_forced_reply(InodeId inode_id, uint64_t size, pid_t thread_id, std::optional<WallTime> marker);
+  // Call it after the kernel has got the reply. `marker` is the access time from add_marker().
+  void record_forced_reply(InodeId inode_id, uint64_t size, pid_t thread_id, WallTime marker);
   // For a request that holds the inode's lock, and so follows the use of the last forced reply.
-  void record_locked_request(InodeId inode_id) { pending_replies_.erase(inode_id); }
+  void record_locked_request(InodeId inode_id);
   // The same conclusion holds if `thread_id` is that reply's.
   void record_thread_request(InodeId inode_id, pid_t thread_id);
 
@@ -57,25 +34,41 @@ class ForcedSizeTracker {
   Task<> prepare_page_reply(InodeId inode_id, uint64_t end_offset);
 
  private:
-  // A forced reply that the kernel may not have applied yet.
-  struct PendingReply {
-    uint64_t id = 0;
-    uint64_t size = 0;
-    pid_t thread_id = 0;
-    std::optional<WallTime> marker;
-  };
+  friend ForcedSizeScope;
 
-  Scope* find_scope(InodeId inode_id) const;
-  Task<> wait_until_applied(InodeId inode_id, PendingReply reply);
-  Task<> wait_for_marker(InodeId inode_id, PendingReply reply);
-  bool is_pending(InodeId inode_id, const PendingReply& reply) const;
+  // The file has a pending reply.
+  Task<> wait_until_applied(InodeId inode_id);
+  Task<> wait_for_marker(InodeId inode_id, CachedInode::ForcedReply reply);
+  bool is_pending(InodeId inode_id, uint64_t reply_id) const;
 
   InodeRefresher& refresher_;
   CallerInspector& inspector_;
-  absl::flat_hash_map<InodeId, Scope*> scopes_;
+  CachedInodeTable& inodes_;
   Condition scope_finished_;
-  BoundedCache<InodeId, PendingReply> pending_replies_;
   uint64_t reply_count_ = 0;
+};
+
+// Spans a setattr or link request, for which the kernel holds the inode's lock.
+class ForcedSizeScope {
+ public:
+  ForcedSizeScope(ForcedSizeTracker& tracker, InodeId inode_id);
+  ForcedSizeScope(const ForcedSizeScope&) = delete;
+  ~ForcedSizeScope();
+
+  // True if the kernel may have got a newer size than `size`, or bytes beyond it.
+  bool may_be_outdated(uint64_t size) const { return other_size_ || page_end_offset_ > size; }
+  // Blocks other attribute replies until the scope ends, and resets may_be_outdated(). Returns the largest
+  // size that the kernel has evidence of.
+  uint64_t begin_refetch();
+
+ private:
+  friend ForcedSizeTracker;
+
+  ForcedSizeTracker& tracker_;
+  const InodeId inode_id_;
+  std::optional<uint64_t> other_size_;
+  uint64_t page_end_offset_ = 0;
+  bool is_exclusive_ = false;
 };
 
 }  // namespace ridge

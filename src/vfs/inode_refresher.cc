@@ -12,6 +12,8 @@
 namespace ridge {
 namespace {
 
+using enum CachedInode::Transition;
+
 constexpr uint64_t kMaxTimeOffsetNs = 999'999;
 // A write holds the inode's lock, which a refresh may be waiting for indirectly, through an unlink. So
 // a write is delayed for longer than the minimum only if the refresh has proved to be slow.
@@ -64,27 +66,26 @@ Attributes InodeRefresher::get_directory_attributes() {
 Task<> InodeRefresher::refresh_inode(InodeId inode_id) { std::ignore = co_await try_refresh_inode(inode_id); }
 
 void InodeRefresher::record_resize(InodeId inode_id) {
-  resize_times_.insert(inode_id, get_time());
-  mark_size_as_uncertain(inode_id);
+  CachedInode& inode = inodes_.find_or_add(inode_id);
+  inode.resize_time = get_time();
+  inode.apply_transition(kSizeUnobserved);
 }
 
 Task<> InodeRefresher::prepare_stat_reply(InodeId inode_id, uint64_t size) {
   // The kernel starts a resize before the mount reads its request, so a recent one counts too.
-  const TimePoint* resize_time = resize_times_.find(inode_id);
-  const bool is_recent = resize_time != nullptr && get_time() - *resize_time < kRecentResizeTime;
-  if ((!is_recent && !resizes_.contains(inode_id)) || find_reported_size(inode_id) == size) co_return;
+  const CachedInode& inode = inodes_.get_state(inode_id);
+  const bool is_recent = inode.resize_time && get_time() - *inode.resize_time < kRecentResizeTime;
+  if ((!is_recent && inode.resize_count == 0) || inode.find_size() == size) co_return;
   const Semaphore::Permit permit = co_await stat_permits_.acquire();
   co_await with_timeout(kResizeTimeout, run_refresh(inode_id, /*should_wait_for_resize=*/true));
 }
 
 Task<> InodeRefresher::ensure_kernel_size(InodeId inode_id, uint64_t size, pid_t thread_id) {
+  CachedInode& inode = inodes_.find_or_add(inode_id);
   // Another thread's write may not have returned yet.
-  if (const pid_t* writer_id = extending_thread_ids_.find(inode_id)) {
-    if (*writer_id != thread_id) mark_size_as_uncertain(inode_id);
-    extending_thread_ids_.erase(inode_id);
-  }
-  if (find_reported_size(inode_id) == size || RIDGE_IS_BUG_PLANTED("mapping-ends-before-fstat-size"))
-    co_return;
+  if (std::exchange(inode.extending_thread_id, std::nullopt).value_or(thread_id) != thread_id)
+    inode.apply_transition(kSizeUnobserved);
+  if (inode.find_size() == size || RIDGE_IS_BUG_PLANTED("mapping-ends-before-fstat-size")) co_return;
   co_await refresh_with_timeout(inode_id);
 }
 
@@ -125,6 +126,13 @@ Task<Result<CachedAttributes>> InodeRefresher::run_until_blocked(
   co_return result.value_or(Error{ErrorCode::kTimeout, "the lookup of the hidden directory timed out"});
 }
 
+bool InodeRefresher::defer_refresh(InodeId inode_id) {
+  CachedInode* inode = inodes_.find(inode_id);
+  if (inode == nullptr || inode->resize_count == 0) return false;
+  inode->has_deferred_refresh = true;
+  return true;
+}
+
 Task<Status> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_resize) {
   const std::string name = generate_secret_name();
   const auto attempt = attempts_[name] = std::make_shared<Attempt>(inode_id);
@@ -136,12 +144,8 @@ Task<Status> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_
   for (;; attempt->write_delay = std::clamp(4 * (get_time() - start_time), kMinWriteDelay, kMaxWriteDelay)) {
     attempt->reply.reset();
     attempt->has_other_size = false;
-    const auto resize = resizes_.find(inode_id);
-    const bool is_deferred = resize != resizes_.end();
-    if (is_deferred) {
-      resize->second.has_deferred_refresh = true;
-      mark_size_as_uncertain(inode_id);
-    }
+    const bool is_deferred = defer_refresh(inode_id);
+    if (is_deferred) mark_size_as_uncertain(inode_id);
     const PathAccess access = is_deferred && should_wait_for_resize ? PathAccess::kSeek : PathAccess::kLookUp;
     const Result<CachedAttributes> cached = co_await run_until_blocked(
         kernel_cache_.access_path(HelperPool::kRefresh, make_path(name), access, attempt->thread_id));
@@ -155,13 +159,11 @@ Task<Status> InodeRefresher::run_refresh(InodeId inode_id, bool should_wait_for_
     RIDGE_CO_TRY(*attempt->reply);
     if (!cached) break;
     if (cached->access_time == (*attempt->reply)->access_time) {
-      if (!attempt->has_other_size) reported_sizes_.insert(inode_id, (*attempt->reply)->size);
+      if (!attempt->has_other_size)
+        inodes_.find_or_add(inode_id).apply_transition(kSizeConfirmed, (*attempt->reply)->size);
       break;
     }
-    if (const auto entry = resizes_.find(inode_id); is_deferred && entry != resizes_.end()) {
-      entry->second.has_deferred_refresh = true;
-      break;
-    }
+    if (is_deferred && defer_refresh(inode_id)) break;
   }
   co_return {};
 }
@@ -179,16 +181,16 @@ Task<bool> InodeRefresher::drop_pages(InodeId inode_id, bool may_be_dirty) {
 // In Linux 6.12, sync_file_range(2) returns once its requests are queued. The release follows them in
 // that queue.
 Task<bool> InodeRefresher::write_back_pages(InodeId inode_id) {
-  const auto released = write_back_releases_[inode_id] = std::make_shared<Event>();
+  const auto released = inodes_.find_or_add(inode_id).write_back_release = std::make_shared<Event>();
   const bool is_opened = co_await open_file(inode_id, PathAccess::kWriteBack);
   if (is_opened) co_await released->wait();
-  write_back_releases_.erase(inode_id);
+  inodes_.find_or_add(inode_id).write_back_release = nullptr;
   co_return is_opened;
 }
 
 void InodeRefresher::handle_refresh_release(InodeId inode_id, int flags) {
-  const auto entry = write_back_releases_.find(inode_id);
-  if (entry != write_back_releases_.end() && (flags & kWriteBackFlag) != 0) entry->second->set();
+  const std::shared_ptr<Event>& released = inodes_.get_state(inode_id).write_back_release;
+  if (released && (flags & kWriteBackFlag) != 0) released->set();
 }
 
 Task<bool> InodeRefresher::open_file(InodeId inode_id, PathAccess access) {
@@ -265,14 +267,13 @@ Task<Result<CachedAttributes>> InodeRefresher::read_kernel_attributes(InodeId in
 
 InodeRefresher::ResizeScope::ResizeScope(InodeRefresher& refresher, InodeId inode_id)
     : refresher_(refresher), inode_id_(inode_id) {
-  ++refresher_.resizes_[inode_id_].scope_count;
+  ++refresher_.inodes_.find_or_add(inode_id_).resize_count;
 }
 
 InodeRefresher::ResizeScope::~ResizeScope() {
-  if (--refresher_.resizes_.at(inode_id_).scope_count > 0) return;
-  if (refresher_.resizes_.extract(inode_id_).mapped().has_deferred_refresh) {
+  CachedInode& inode = *refresher_.inodes_.find(inode_id_);
+  if (--inode.resize_count == 0 && std::exchange(inode.has_deferred_refresh, false))
     refresher_.tasks_.spawn(refresher_.refresh_inode(inode_id_));
-  }
 }
 
 InodeRefresher::Attempt* InodeRefresher::find_attempt(pid_t thread_id) const {
@@ -318,11 +319,10 @@ void InodeRefresher::record_reported_size(const Attributes& attributes) {
     root_attributes_ = attributes;
   }
   if (attributes.type != FileType::kRegular) return;
-  reported_permissions_.insert(attributes.inode_id, get_permissions(attributes));
-  const std::optional<uint64_t>* size = reported_sizes_.find(attributes.inode_id);
-  // Of two concurrent replies the kernel keeps the one that it processes first, which may be the older.
-  const bool is_certain = size == nullptr || *size == attributes.size;
-  reported_sizes_.insert(attributes.inode_id, is_certain ? std::optional(attributes.size) : std::nullopt);
+  CachedInode& inode = inodes_.find_or_add(attributes.inode_id);
+  inode.reported_permissions = get_permissions(attributes);
+  inode.apply_transition(inode.find_size() == attributes.size ? kSameSizeReported : kOtherSizeReported,
+                         attributes.size);
   for (const auto& [name, attempt] : attempts_) {
     attempt->has_other_size |= attempt->inode_id == attributes.inode_id && attempt->reply &&
                                *attempt->reply && (*attempt->reply)->size != attributes.size;
@@ -330,19 +330,15 @@ void InodeRefresher::record_reported_size(const Attributes& attributes) {
 }
 
 bool InodeRefresher::has_reported_other_permissions(const Attributes& attributes) const {
-  const Permissions* permissions = reported_permissions_.find(attributes.inode_id);
-  return permissions != nullptr && *permissions != get_permissions(attributes);
+  const std::optional<Permissions>& permissions = inodes_.get_state(attributes.inode_id).reported_permissions;
+  return permissions && *permissions != get_permissions(attributes);
 }
 
 void InodeRefresher::record_write_reply(InodeId inode_id, uint64_t end_offset, pid_t thread_id) {
-  const std::optional<uint64_t> size = find_reported_size(inode_id);
-  if (size && end_offset > *size) extending_thread_ids_.insert(inode_id, thread_id);
-  reported_sizes_.insert(inode_id, size ? std::optional(std::max(*size, end_offset)) : std::nullopt);
-}
-
-std::optional<uint64_t> InodeRefresher::find_reported_size(InodeId inode_id) const {
-  const std::optional<uint64_t>* size = reported_sizes_.find(inode_id);
-  return size == nullptr ? std::nullopt : *size;
+  CachedInode& inode = inodes_.find_or_add(inode_id);
+  const uint64_t size = inode.find_size().value_or(UINT64_MAX);
+  if (end_offset > size) inode.extending_thread_id = thread_id;
+  inode.apply_transition(kWriteReplied, std::max(size, end_offset));
 }
 
 Task<> InodeRefresher::wait_for_repeated_refresh(InodeId inode_id) {

@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/client.h"
-#include "vfs/bounded_cache.h"
+#include "vfs/cached_inode.h"
 #include "vfs/kernel_cache.h"
 
 namespace ridge {
@@ -38,6 +38,8 @@ class InodeRefresher {
 
   InodeRefresher(Client& client, KernelCache& kernel_cache);
 
+  CachedInodeTable& get_inodes() { return inodes_; }
+
   // Call it when a file is opened. A lookup of the hidden directory waits for the root's lock unless it is
   // cached.
   Task<> cache_directory();
@@ -54,7 +56,7 @@ class InodeRefresher {
   // mount.
   Task<Status> try_refresh_inode(InodeId inode_id) { return run_refresh(inode_id, false); }
   bool has_deferred_refresh(InodeId inode_id) const {
-    return resizes_.contains(inode_id) && resizes_.at(inode_id).has_deferred_refresh;
+    return inodes_.get_state(inode_id).has_deferred_refresh;
   }
   // Drops the file's pages by opening it, which needs no request to the cluster. Returns false if the mount
   // point does not lead to this mount.
@@ -117,10 +119,16 @@ class InodeRefresher {
   // The kernel raises its size to `end_offset` before the call of `thread_id` returns.
   void record_write_reply(InodeId inode_id, uint64_t end_offset, pid_t thread_id);
   // The kernel sets its size to zero.
-  void record_truncating_open(InodeId inode_id) { reported_sizes_.insert(inode_id, 0); }
-  void mark_size_as_uncertain(InodeId inode_id) { reported_sizes_.insert(inode_id, std::nullopt); }
+  void record_truncating_open(InodeId inode_id) {
+    inodes_.find_or_add(inode_id).apply_transition(CachedInode::Transition::kSizeConfirmed, 0);
+  }
+  void mark_size_as_uncertain(InodeId inode_id) {
+    inodes_.find_or_add(inode_id).apply_transition(CachedInode::Transition::kSizeUnobserved);
+  }
   // Returns the size in the replies since the last refresh, if they are known and all had the same.
-  std::optional<uint64_t> find_reported_size(InodeId inode_id) const;
+  std::optional<uint64_t> find_reported_size(InodeId inode_id) const {
+    return inodes_.get_state(inode_id).find_size();
+  }
 
   // The kernel discards the reply to a lookup if a write, lookup or getattr finished meanwhile. Call this
   // before replying to those, so that a stream of them cannot starve a refresh. The wait is bounded.
@@ -138,12 +146,9 @@ class InodeRefresher {
     std::function<void()> locked_action;
   };
 
-  struct Resize {
-    uint32_t scope_count = 0;
-    bool has_deferred_refresh = false;
-  };
-
   Task<Result<CachedAttributes>> run_until_blocked(Task<Result<CachedAttributes>> access) const;
+  // Returns false if the file has no ResizeScope.
+  bool defer_refresh(InodeId inode_id);
   Task<Status> run_refresh(InodeId inode_id, bool should_wait_for_resize);
   Task<> refresh_with_permit(InodeId inode_id);
   Task<bool> open_file(InodeId inode_id, PathAccess access);
@@ -159,16 +164,11 @@ class InodeRefresher {
   Semaphore directory_lookup_mutex_{1};
   absl::flat_hash_map<std::string, std::shared_ptr<Attempt>> attempts_;  // By secret name.
   Condition attempt_finished_;
-  absl::flat_hash_map<InodeId, std::shared_ptr<Event>> write_back_releases_;
+  CachedInodeTable inodes_;
   uint64_t reply_count_ = 0;
   bool has_logged_failure_ = false;
-  BoundedCache<InodeId, std::optional<uint64_t>> reported_sizes_;
-  BoundedCache<InodeId, pid_t> extending_thread_ids_;  // Of the last write that raised a reported size.
-  BoundedCache<InodeId, Permissions> reported_permissions_;
   std::optional<Attributes> root_attributes_;
   bool is_root_outdated_ = false;  // The kernel may lack the mode and owner of `root_attributes_`.
-  absl::flat_hash_map<InodeId, Resize> resizes_;
-  BoundedCache<InodeId, TimePoint> resize_times_;
   // Fewer than the threads, because the resize that they wait for may be waiting for another refresh.
   Semaphore stat_permits_{8};
   // For ensure_kernel_size(). Fewer than the threads, because a refresh may wait for a drop, which needs one.

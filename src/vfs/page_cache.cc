@@ -44,11 +44,6 @@ PageCache::PageCache(Client& client, KernelCache& kernel_cache, CallerInspector&
 
 PageCache::~PageCache() { client_.set_discard_handler(nullptr); }
 
-std::shared_ptr<PageCache::File> PageCache::find_file(InodeId inode_id) const {
-  const auto entry = files_.find(inode_id);
-  return entry == files_.end() ? nullptr : entry->second;
-}
-
 Task<Result<bool>> PageCache::add_file(const OpenFile& file, uint64_t recall_count_before_open,
                                        pid_t thread_id, bool is_read_write) {
   const InodeId inode_id = file.get_inode_id();
@@ -58,10 +53,13 @@ Task<Result<bool>> PageCache::add_file(const OpenFile& file, uint64_t recall_cou
   RIDGE_CO_ASSIGN(const bool has_changed,
                   co_await leases_.add_file(file.get_cached_attributes(), recall_count_before_open, access,
                                             file.get_open_lease()));
-  std::shared_ptr<File>& state = files_[inode_id];
-  if (!state) state = std::make_shared<File>();
+  std::shared_ptr<CachedPages>& state = inodes_.find_or_add(inode_id).pages;
+  if (!state) {
+    state = std::make_shared<CachedPages>();
+    state->page_generation = file.get_cached_attributes().data_generation;
+    ++open_file_count_;
+  }
   ++state->handle_count;
-  if (state->handle_count == 1) state->page_generation = file.get_cached_attributes().data_generation;
   state->has_writer |= file.is_writable();
   state->has_writable_handle |= is_read_write;
   if (is_read_write && state->has_pages) mapped_inode_ids_.insert(inode_id);
@@ -70,11 +68,11 @@ Task<Result<bool>> PageCache::add_file(const OpenFile& file, uint64_t recall_cou
   co_return has_changed;
 }
 
-bool PageCache::File::is_possible_size(uint64_t size) const {
+bool CachedPages::is_possible_size(uint64_t size) const {
   return !intersect_ranges(possible_sizes, {{size, size + 1}}).empty();
 }
 
-void PageCache::File::add_possible_sizes(ByteRange sizes) {
+void CachedPages::add_possible_sizes(ByteRange sizes) {
   min_recent_size = std::min(min_recent_size, sizes.begin);
   possible_sizes = unite_ranges(possible_sizes, {sizes});
   if (sizes.begin <= write_end) {
@@ -85,13 +83,13 @@ void PageCache::File::add_possible_sizes(ByteRange sizes) {
 }
 
 void PageCache::record_possible_sizes(InodeId inode_id, ByteRange sizes) {
-  if (const std::shared_ptr<File> file = find_file(inode_id)) file->add_possible_sizes(sizes);
+  if (const std::shared_ptr<CachedPages> file = find_file(inode_id)) file->add_possible_sizes(sizes);
 }
 
 // An append holds the inode's lock from the choice of its offset, so a later one starts after `range`.
 bool PageCache::record_write_request(InodeId inode_id, ByteRange range) {
   forced_sizes_.record_locked_request(inode_id);
-  const std::shared_ptr<File> file = find_file(inode_id);
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
   if (!file) return true;
   const bool may_be_append = file->is_possible_size(range.begin);
   // Only further requests of the failed call could start at its end, and they precede this one. Without this,
@@ -108,38 +106,40 @@ bool PageCache::record_write_request(InodeId inode_id, ByteRange range) {
 }
 
 void PageCache::record_failed_overwrite(InodeId inode_id, uint64_t end_offset) {
-  if (const std::shared_ptr<File> file = find_file(inode_id); file && file->write_end == end_offset)
+  if (const std::shared_ptr<CachedPages> file = find_file(inode_id); file && file->write_end == end_offset)
     file->has_failed_overwrite = true;
 }
 
 std::shared_ptr<Event> PageCache::get_next_write_event(InodeId inode_id) {
-  std::shared_ptr<Event>& event = files_.at(inode_id)->next_write_event;
+  std::shared_ptr<Event>& event = find_file(inode_id)->next_write_event;
   if (!event) event = std::make_shared<Event>();
   return event;
 }
 
 void PageCache::record_minimum_size(InodeId inode_id, uint64_t size) {
-  const std::shared_ptr<File> file = find_file(inode_id);
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
   if (!file || file->possible_sizes.front().begin >= size) return;
   file->possible_sizes = subtract_ranges(file->possible_sizes, {{0, size}});
   file->add_possible_size(size);
 }
 
-std::shared_ptr<PageCache::File> PageCache::begin_locked_request(InodeId inode_id) {
-  std::shared_ptr<File> file = find_file(inode_id);
+std::shared_ptr<CachedPages> PageCache::begin_locked_request(InodeId inode_id) {
+  std::shared_ptr<CachedPages> file = find_file(inode_id);
   if (file && ++file->locked_request_count == 1) file->lock_state_changed.notify_all();
   return file;
 }
 
-void PageCache::File::add_thread(pid_t thread_id) {
+void CachedPages::add_thread(pid_t thread_id) {
   if (thread_ids.size() == kMaxThreadCount) thread_ids.erase(thread_ids.begin());
   thread_ids.insert(thread_id);
 }
 
 void PageCache::remove_file(InodeId inode_id, bool is_writable) {
   leases_.remove_file(inode_id, is_writable);
-  if (--files_.at(inode_id)->handle_count > 0) return;
-  files_.erase(inode_id);
+  std::shared_ptr<CachedPages>& file = inodes_.find(inode_id)->pages;
+  if (--file->handle_count > 0) return;
+  file = nullptr;
+  --open_file_count_;
   mapped_inode_ids_.erase(inode_id);
   if (const auto entry = watchdog_indexes_.extract(inode_id)) watchdog_.remove_file(entry.mapped());
 }
@@ -175,14 +175,14 @@ Task<> PageCache::renew_watchdog_deadline() {
 
 // Pages are read only through a handle, and the open of the first handle has dropped all earlier ones.
 bool PageCache::may_keep_pages(InodeId inode_id) const {
-  const std::shared_ptr<File> file = find_file(inode_id);
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
   return file && file->has_started_page_read && file->drop_mutex.get_used_count() == 0;
 }
 
 Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, pid_t thread_id,
                                               bool is_spliced) {
   const InodeId inode_id = file.get_inode_id();
-  const std::shared_ptr<File> state = find_file(inode_id);
+  const std::shared_ptr<CachedPages> state = find_file(inode_id);
   if (!state)
     co_return make_error(ErrorCode::kPermissionDenied, "inode {} is not open for reading", inode_id);
   const auto read = state->reads.emplace(state->reads.end(), range);
@@ -203,7 +203,8 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
     RIDGE_CO_ASSIGN(ByteChain data, co_await file.read(range.begin, range.size()));
     RIDGE_CO_TRY(file.check_discarded_stores(range));
     const uint64_t end_offset = range.begin + data.size();
-    const SizeBounds bounds{data.empty() ? 0 : end_offset, end_offset < range.end ? end_offset : UINT64_MAX};
+    const PageSizeBounds bounds{data.empty() ? 0 : end_offset,
+                                end_offset < range.end ? end_offset : UINT64_MAX};
     // The kernel lowers its size after a short read only if no other reply has changed the inode meanwhile.
     std::optional<uint64_t> kernel_size;
     if (bounds.has_padded_page()) {
@@ -259,8 +260,8 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
 
 Task<> PageCache::limit_snapshots(InodeId inode_id) {
   static const uint64_t max_size_bytes = ::sysconf(_SC_PHYS_PAGES) * ::getpagesize() / kSnapshotMemoryDivisor;
-  if (files_.at(inode_id)->snapshots.get_spliced_size_bytes() <= kMaxSplicedSnapshotBytes) {
-    const auto get_size_bytes = [this](InodeId id) { return files_.at(id)->snapshots.get_size_bytes(); };
+  if (find_file(inode_id)->snapshots.get_spliced_size_bytes() <= kMaxSplicedSnapshotBytes) {
+    const auto get_size_bytes = [this](InodeId id) { return find_file(id)->snapshots.get_size_bytes(); };
     uint64_t size_bytes = 0;
     for (const InodeId mapped_id : mapped_inode_ids_) size_bytes += get_size_bytes(mapped_id);
     if (size_bytes <= max_size_bytes) co_return;
@@ -280,7 +281,7 @@ Task<> PageCache::wait_for_kernel_size(InodeId inode_id, uint64_t size) {
   }
 }
 
-bool PageCache::File::record_replied_size(uint64_t size) {
+bool CachedPages::record_replied_size(uint64_t size) {
   add_possible_size(size);
   for (PageRead& read : reads) {
     read.min_replied_size = std::min(read.min_replied_size, size);
@@ -301,7 +302,7 @@ Task<> PageCache::prepare_size_reply(InodeId inode_id, uint64_t size) {
 // Another client's save shows in the attributes before its recall arrives.
 Task<> PageCache::prepare_attribute_reply(Attributes attributes) {
   const InodeId inode_id = attributes.inode_id;
-  if (const std::shared_ptr<File> file = find_file(inode_id);
+  if (const std::shared_ptr<CachedPages> file = find_file(inode_id);
       file && attributes.data_generation > file->page_generation) {
     if (attributes.data_generation > client_.get_written_generation(inode_id)) co_await drop_pages(inode_id);
     file->page_generation = std::max(file->page_generation, attributes.data_generation);
@@ -310,12 +311,12 @@ Task<> PageCache::prepare_attribute_reply(Attributes attributes) {
 }
 
 Task<> PageCache::prepare_forced_size_reply(InodeId inode_id, uint64_t size) {
-  const std::shared_ptr<File> file = find_file(inode_id);
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
   if (file && file->record_replied_size(size)) co_await drop_pages(inode_id);
 }
 
 Task<> PageCache::refresh_size(InodeId inode_id) {
-  const std::shared_ptr<File> file = find_file(inode_id);
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
   if (!file && refresh_handler_ && co_await refresh_handler_(inode_id)) co_return;
   if (!file || !file->has_writer) co_return co_await update_kernel_size(inode_id);
   if (file->refresh_count++ == 0) file->min_recent_size = UINT64_MAX;
@@ -331,7 +332,7 @@ Task<> PageCache::refresh_size(InodeId inode_id) {
 }
 
 // An append that took its offset before the refresh has sent its request when another thread gets the lock.
-Task<> PageCache::remove_earlier_sizes(InodeId inode_id, std::shared_ptr<File> file) {
+Task<> PageCache::remove_earlier_sizes(InodeId inode_id, std::shared_ptr<CachedPages> file) {
   file->is_waiting_for_lock = true;
   ++file->refresh_count;
   const Result<uint64_t> size = co_await refresher_.read_locked_size(inode_id);
@@ -350,11 +351,12 @@ Task<Result<bool>> PageCache::raise_kernel_size(InodeId inode_id, bool is_refres
   co_await prepare_attribute_reply(attributes);
   client_.apply_buffered_writes(attributes);
   // The reply to a truncation has a newer size.
-  if (attributes.size == 0 || (!is_refresh_deferred && truncation_times_.contains(inode_id))) co_return true;
+  if (attributes.size == 0 || (!is_refresh_deferred && inodes_.get_state(inode_id).truncation_time))
+    co_return true;
   refresher_.mark_size_as_uncertain(inode_id);
   if (is_refresh_deferred) {
     // The size may be outdated if the resize has ended, or a page read has found an earlier end of the file.
-    const std::shared_ptr<File> file = find_file(inode_id);
+    const std::shared_ptr<CachedPages> file = find_file(inode_id);
     if (!file || !refresher_.has_deferred_refresh(inode_id) ||
         (file->record_replied_size(attributes.size) &&
          attributes.size > std::min(file->size_bounds.maximum, file->dropping_size_bounds.maximum)))
@@ -371,7 +373,7 @@ Task<Result<bool>> PageCache::raise_kernel_size(InodeId inode_id, bool is_refres
   co_return true;
 }
 
-Task<> PageCache::apply_size_increase(InodeId inode_id, std::shared_ptr<File> file, uint64_t size,
+Task<> PageCache::apply_size_increase(InodeId inode_id, std::shared_ptr<CachedPages> file, uint64_t size,
                                       TaskGroup& notification) {
   ++file->size_increase_count;
   const absl::Cleanup finish_increase = [&] {
@@ -390,13 +392,13 @@ Task<> PageCache::apply_size_increase(InodeId inode_id, std::shared_ptr<File> fi
 }
 
 Task<> PageCache::wait_for_size_increases(InodeId inode_id) {
-  const std::shared_ptr<File> file = find_file(inode_id);
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
   while (file && file->size_increase_count > 0) co_await file->size_increase_finished.wait();
 }
 
 Task<> PageCache::update_kernel_size(InodeId inode_id) {
   Status status = co_await refresher_.try_refresh_inode(inode_id);
-  const std::shared_ptr<File> file = find_file(inode_id);
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
   if (status.has_error_code(ErrorCode::kUnsupported)) {
     const Result<bool> is_raised = co_await raise_kernel_size(inode_id, /*is_refresh_deferred=*/false);
     if (is_raised) co_return;
@@ -420,7 +422,7 @@ Task<> PageCache::update_kernel_size(InodeId inode_id) {
 }
 
 // The recall is acknowledged, because a user who has lost access to a file must not delay its saves.
-Task<> PageCache::repeat_failed_refresh(InodeId inode_id, std::shared_ptr<File> file) {
+Task<> PageCache::repeat_failed_refresh(InodeId inode_id, std::shared_ptr<CachedPages> file) {
   co_await sleep_for(kRefreshRetryDelay);
   file->is_repeating_refresh = false;
   if (file->handle_count > 0) co_await refresh_size(inode_id);
@@ -429,7 +431,7 @@ Task<> PageCache::repeat_failed_refresh(InodeId inode_id, std::shared_ptr<File> 
 // A drop writes dirty pages back, and the kernel holds such writes until the reply to the truncation.
 Task<> PageCache::prepare_truncation_reply(InodeId inode_id, uint64_t size) {
   record_minimum_size(inode_id, size);
-  const std::shared_ptr<File> file = find_file(inode_id);
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
   if (!file || !file->record_replied_size(size) || file->has_writable_reader) co_return;
   // A writable mapping can also dirty the pages that another handle has read.
   const std::shared_ptr<Event> dropped = start_drop(inode_id, file);
@@ -437,7 +439,7 @@ Task<> PageCache::prepare_truncation_reply(InodeId inode_id, uint64_t size) {
 }
 
 Task<std::optional<uint64_t>> PageCache::find_smaller_kernel_size(InodeId inode_id, uint64_t size) {
-  const std::shared_ptr<File> file = find_file(inode_id);
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
   if (!file || !file->has_started_page_read || refresher_.find_reported_size(inode_id) == size)
     co_return std::nullopt;
   // All threads of `refresher_` may be waiting for the caller's reply.
@@ -463,7 +465,7 @@ Task<> PageCache::prepare_fallocate_reply(InodeId inode_id, uint64_t size) {
 }
 
 Task<> PageCache::write_back_pages(InodeId inode_id) {
-  const std::shared_ptr<File> file = find_file(inode_id);
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
   if (!file || !file->has_writable_handle || !file->has_started_page_read) co_return;
   const auto finished = std::make_shared<Event>();
   tasks_.spawn(run_write_back(inode_id, file, finished));
@@ -471,7 +473,7 @@ Task<> PageCache::write_back_pages(InodeId inode_id) {
   if (!co_await finished->wait_until(get_time() + kWriteBackTimeout)) co_await drop_pages(inode_id);
 }
 
-Task<> PageCache::run_write_back(InodeId inode_id, std::shared_ptr<File> file,
+Task<> PageCache::run_write_back(InodeId inode_id, std::shared_ptr<CachedPages> file,
                                  std::shared_ptr<Event> finished) {
   const Semaphore::Permit permit = co_await file->write_back_mutex.acquire();
   if (!co_await refresher_.write_back_pages(inode_id)) co_await drop_pages(inode_id);
@@ -482,16 +484,18 @@ Task<> PageCache::run_write_back(InodeId inode_id, std::shared_ptr<File> file,
 }
 
 Task<> PageCache::write_back_all_pages() {
-  TaskGroup write_backs;
-  for (const auto& [inode_id, file] : files_) {
-    if (file->has_writable_handle) write_backs.spawn(drop_pages(inode_id));
+  std::vector<InodeId> inode_ids;
+  for (const auto& [inode_id, inode] : inodes_.get_entries()) {
+    if (inode.pages && inode.pages->has_writable_handle) inode_ids.push_back(inode_id);
   }
+  TaskGroup write_backs;
+  for (const InodeId inode_id : inode_ids) write_backs.spawn(drop_pages(inode_id));
   co_await write_backs.join();
 }
 
 // The kernel invalidates the range before it sends a write, but a page can be read again before the change.
 Task<Status> PageCache::run_write(InodeId inode_id, ByteRange range, Task<Status> change) {
-  const std::shared_ptr<File> file = find_file(inode_id);
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
   if (!file) co_return co_await change;
   const auto entry = file->changing_ranges.insert(file->changing_ranges.end(), range);
   const absl::Cleanup erase_entry = [&] { file->changing_ranges.erase(entry); };
@@ -506,14 +510,14 @@ Task<Status> PageCache::run_write(InodeId inode_id, ByteRange range, Task<Status
 
 // The kernel invalidates the range only after the reply.
 Task<Status> PageCache::run_punch(InodeId inode_id, ByteRange range, Task<Status> change) {
-  if (const std::shared_ptr<File> file = find_file(inode_id); file && file->has_started_page_read)
+  if (const std::shared_ptr<CachedPages> file = find_file(inode_id); file && file->has_started_page_read)
     file->recently_read_ranges = {kWholeFile};
   return run_write(inode_id, range, std::move(change));
 }
 
 Task<Status> PageCache::run_extensible_write(InodeId inode_id, ByteRange range, uint64_t old_size,
                                              Task<Status> change) {
-  const std::shared_ptr<File> file = find_file(inode_id);
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
   const uint64_t page_size = ::getpagesize();
   const ByteRange padding{old_size, (old_size + page_size - 1) / page_size * page_size};
   if (file && !intersect_range(range, padding).empty())
@@ -522,7 +526,8 @@ Task<Status> PageCache::run_extensible_write(InodeId inode_id, ByteRange range, 
 }
 
 // Until the kernel has `size`, run_write() must exclude the range from write-backs. It then drops the page.
-Task<Status> PageCache::extend_last_page(InodeId inode_id, File& file, uint64_t size, Task<Status> change) {
+Task<Status> PageCache::extend_last_page(InodeId inode_id, CachedPages& file, uint64_t size,
+                                         Task<Status> change) {
   RIDGE_CO_TRY(co_await change);
   if (file.has_writable_handle && file.has_started_page_read) {
     // A drop during the refresh would make the kernel discard its first reply.
@@ -535,8 +540,8 @@ Task<Status> PageCache::extend_last_page(InodeId inode_id, File& file, uint64_t 
 }
 
 // A drop waits for this write-back, and must not outlast the content lease.
-Task<bool> PageCache::write_merged_ranges(OpenFile& file, const File& state, uint64_t offset, ByteChain data,
-                                          const RangeList& ranges) {
+Task<bool> PageCache::write_merged_ranges(OpenFile& file, const CachedPages& state, uint64_t offset,
+                                          ByteChain data, const RangeList& ranges) {
   const InodeId inode_id = file.get_inode_id();
   const ByteRange range{offset, offset + data.size()};
   const Bytes pages = data.flatten();
@@ -563,7 +568,7 @@ Task<bool> PageCache::write_merged_ranges(OpenFile& file, const File& state, uin
 }
 
 Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain data) {
-  const std::shared_ptr<File> state = files_.at(file.get_inode_id());
+  const std::shared_ptr<CachedPages> state = find_file(file.get_inode_id());
   const uint64_t id = *state->write_back_ids.insert(++state->write_back_count).first;
   const absl::Cleanup finish_write_back = [&] {
     state->write_back_ids.erase(id);
@@ -586,12 +591,12 @@ Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain d
 }
 
 bool PageCache::has_written_pages(InodeId inode_id) const {
-  const std::shared_ptr<File> file = find_file(inode_id);
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
   return file && file->write_back_count > 0;
 }
 
 Task<> PageCache::invalidate_discarded_pages(InodeId inode_id) {
-  const std::shared_ptr<File> file = find_file(inode_id);
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
   if (!file) co_return;
   ++file->discard_count;
   co_await drop_pages(inode_id);
@@ -609,7 +614,7 @@ Task<> PageCache::refresh_size_and_notify(InodeId inode_id, std::shared_ptr<Even
 }
 
 Task<> PageCache::wait_for_discarded_pages(InodeId inode_id) {
-  const std::shared_ptr<File> file = find_file(inode_id);
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
   while (file && file->discard_count > 0) co_await file->discard_finished.wait();
 }
 
@@ -622,15 +627,14 @@ Attributes PageCache::prepare_placeholder_reply(InodeId inode_id) {
 }
 
 Task<> PageCache::drop_pages(InodeId inode_id) {
-  const std::shared_ptr<File> file = find_file(inode_id);
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
   if (!file) co_return;
   const std::shared_ptr<Event> dropped = start_drop(inode_id, file);
   // A truncation blocks the drop of dirty pages, and may itself wait for a mount in the same state.
   for (bool is_blocked = false; !is_blocked;) {
     if (co_await dropped->wait_until(get_time() + kDropTimeout)) break;
-    const auto truncation = truncation_times_.find(inode_id);
-    is_blocked = file->has_writable_handle && truncation != truncation_times_.end() &&
-                 get_time() >= truncation->second + kTruncationTimeout;
+    const std::optional<TimePoint> start_time = inodes_.get_state(inode_id).truncation_time;
+    is_blocked = file->has_writable_handle && start_time && get_time() >= *start_time + kTruncationTimeout;
   }
 }
 
@@ -640,13 +644,14 @@ Task<> PageCache::drop_outdated_pages(InodeId inode_id) {
   if (!epoch || !may_keep_pages(inode_id)) co_await drop_pages(inode_id);
 }
 
-std::shared_ptr<Event> PageCache::start_drop(InodeId inode_id, std::shared_ptr<File> file) {
+std::shared_ptr<Event> PageCache::start_drop(InodeId inode_id, std::shared_ptr<CachedPages> file) {
   auto dropped = std::make_shared<Event>();
   tasks_.spawn(run_drop(inode_id, std::move(file), dropped));
   return dropped;
 }
 
-Task<> PageCache::run_drop(InodeId inode_id, std::shared_ptr<File> file, std::shared_ptr<Event> dropped) {
+Task<> PageCache::run_drop(InodeId inode_id, std::shared_ptr<CachedPages> file,
+                           std::shared_ptr<Event> dropped) {
   const absl::Cleanup notify_waiters = [&] { dropped->set(); };
   const Semaphore::Permit permit = co_await file->drop_mutex.acquire();
   if (!std::exchange(file->has_pages, false) && file->reads.empty()) co_return;
@@ -670,14 +675,14 @@ Task<> PageCache::run_drop(InodeId inode_id, std::shared_ptr<File> file, std::sh
   file->dropping_size_bounds = {};
 }
 
-Task<> PageCache::invalidate_range(InodeId inode_id, File& file, ByteRange range) {
+Task<> PageCache::invalidate_range(InodeId inode_id, CachedPages& file, ByteRange range) {
   for (Duration timeout = kDropTimeout;
        !co_await with_timeout(timeout, drop_unlocked_pages(inode_id, file, range));)
     timeout *= 2;
 }
 
 // Skips the pages of the reads in progress, which may be waiting for the cluster. Those reads start again.
-Task<bool> PageCache::drop_unlocked_pages(InodeId inode_id, File& file, ByteRange dropped_range) {
+Task<bool> PageCache::drop_unlocked_pages(InodeId inode_id, CachedPages& file, ByteRange dropped_range) {
   RangeList ranges = {dropped_range};
   for (PageRead& read : file.reads) {
     read.is_outdated |= !intersect_range(read.range, dropped_range).empty();

@@ -3,14 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <unistd.h>
-
-#include <list>
 
 #include "client/namespace/content_leases.h"
+#include "vfs/cached_pages.h"
 #include "vfs/forced_size_tracker.h"
 #include "vfs/inode_refresher.h"
-#include "vfs/page_snapshots.h"
 #include "vfs/page_watchdog.h"
 
 namespace ridge {
@@ -35,10 +32,10 @@ class PageCache final : private ExternalCache {
   Task<Result<bool>> add_file(const OpenFile& file, uint64_t recall_count_before_open, pid_t thread_id,
                               bool is_read_write);
   void remove_file(InodeId inode_id, bool is_writable);
-  bool is_open(InodeId inode_id) const { return files_.contains(inode_id); }
+  bool is_open(InodeId inode_id) const { return inodes_.get_state(inode_id).pages != nullptr; }
   // True if the file has had a writable handle since its first open.
-  bool has_writer(InodeId inode_id) const { return is_open(inode_id) && files_.at(inode_id)->has_writer; }
-  bool has_open_files() const { return !files_.empty(); }
+  bool has_writer(InodeId inode_id) const { return is_open(inode_id) && find_file(inode_id)->has_writer; }
+  bool has_open_files() const { return open_file_count_ > 0; }
   // Returns the files that may have pages in a writable shared mapping.
   const absl::btree_set<InodeId>& get_mapped_inode_ids() const { return mapped_inode_ids_; }
 
@@ -104,8 +101,8 @@ class PageCache final : private ExternalCache {
   // The kernel holds back the write-back of a file during its truncation, which must last until the result is
   // destroyed.
   [[nodiscard]] auto track_truncation(InodeId inode_id) {
-    truncation_times_[inode_id] = get_time();
-    return absl::Cleanup([this, inode_id] { truncation_times_.erase(inode_id); });
+    inodes_.find_or_add(inode_id).truncation_time = get_time();
+    return absl::Cleanup([this, inode_id] { inodes_.find_or_add(inode_id).truncation_time.reset(); });
   }
 
   // These run `change`, a write or a hole punch of `range`, which bypasses the pages. A page that was read
@@ -128,68 +125,6 @@ class PageCache final : private ExternalCache {
   Attributes prepare_placeholder_reply(InodeId inode_id);
 
  private:
-  // A read for which the kernel keeps the pages of `range` locked.
-  struct PageRead {
-    ByteRange range;
-    uint64_t min_replied_size = UINT64_MAX;  // These two cover the replies during this attempt.
-    uint64_t max_replied_size = 0;
-    bool is_outdated = false;
-  };
-  // The file sizes that agree with some cached pages.
-  struct SizeBounds {
-    bool contains(uint64_t size) const { return minimum <= size && size <= maximum; }
-    bool has_padded_page() const { return maximum != UINT64_MAX; }
-
-    uint64_t minimum = 0;
-    uint64_t maximum = UINT64_MAX;
-  };
-  struct File {
-    void add_thread(pid_t thread_id);
-    bool is_possible_size(uint64_t size) const;
-    void add_possible_sizes(ByteRange sizes);
-    void add_possible_size(uint64_t size) { add_possible_sizes({size, size + 1}); }
-    // Returns true if some cached pages disagree with `size`.
-    bool record_replied_size(uint64_t size);
-
-    uint32_t handle_count = 0;
-    bool has_pages = false;            // That no drop has started on.
-    bool has_writable_handle = false;  // It had one with O_RDWR, so its pages may be dirty.
-    bool has_writable_reader = false;  // Pages were read through such a handle, so they probably are.
-    bool has_writer = false;           // It had a handle with O_WRONLY or O_RDWR.
-    bool has_started_page_read = false;
-    Generation page_generation = 0;  // No page lacks another client's save up to this one.
-    uint64_t unconfirmed_size = 0;   // Set by a write that extended the last page, if the kernel may lack it.
-    RangeList recently_read_ranges;  // Since the last run_write() of their bytes.
-    RangeList possible_sizes;  // Includes each offset that the kernel can have chosen for the next append.
-    uint64_t write_end = 0;    // Of the last write request. The kernel raises a smaller size to it.
-    bool is_write_end_inferred = false;  // Only that request has added it to `possible_sizes`.
-    bool has_failed_overwrite = false;   // See record_failed_overwrite().
-    uint64_t min_recent_size = 0;        // Of those that were added since `refresh_count` was zero.
-    uint32_t refresh_count = 0;          // Of the running calls of refresh_size() and remove_earlier_sizes().
-    uint32_t locked_request_count = 0;
-    bool is_waiting_for_lock = false;
-    Condition lock_state_changed;              // For the previous two.
-    absl::btree_set<uint64_t> write_back_ids;  // Of the running calls of write_pages().
-    uint64_t write_back_count = 0;
-    Condition write_back_finished;
-    Semaphore write_back_mutex{1};
-    std::shared_ptr<Event> next_write_event;
-    std::list<ByteRange> changing_ranges;
-    uint32_t delayed_read_count = 0;  // Of the page reads that wait for a smaller size in the kernel.
-    uint32_t discard_count = 0;       // Of the running calls of invalidate_discarded_pages().
-    Condition discard_finished;
-    uint32_t size_increase_count = 0;  // Of the running calls of apply_size_increase().
-    Semaphore size_increase_mutex{1};
-    Condition size_increase_finished;
-    SizeBounds size_bounds;
-    SizeBounds dropping_size_bounds;  // Of the pages that are being dropped.
-    std::list<PageRead> reads;
-    absl::btree_set<pid_t> thread_ids;  // That have opened the file or read pages.
-    Semaphore drop_mutex{1};
-    bool is_repeating_refresh = false;
-    PageSnapshots snapshots{static_cast<uint64_t>(::getpagesize())};  // Since `has_writable_handle`.
-  };
-
   // Returns the kernel's size if it is known to be below `size`, and the file may have pages.
   Task<std::optional<uint64_t>> find_smaller_kernel_size(InodeId inode_id, uint64_t size);
   Task<> update_kernel_size(InodeId inode_id);
@@ -197,33 +132,33 @@ class PageCache final : private ExternalCache {
   Task<Result<bool>> raise_kernel_size(InodeId inode_id, bool is_refresh_deferred);
   // Returns once the kernel's size is at least `size`. The task that it adds to `notification` can last
   // longer.
-  Task<> apply_size_increase(InodeId inode_id, std::shared_ptr<File> file, uint64_t size,
+  Task<> apply_size_increase(InodeId inode_id, std::shared_ptr<CachedPages> file, uint64_t size,
                              TaskGroup& notification);
-  Task<> remove_earlier_sizes(InodeId inode_id, std::shared_ptr<File> file);
-  Task<> repeat_failed_refresh(InodeId inode_id, std::shared_ptr<File> file);
+  Task<> remove_earlier_sizes(InodeId inode_id, std::shared_ptr<CachedPages> file);
+  Task<> repeat_failed_refresh(InodeId inode_id, std::shared_ptr<CachedPages> file);
 
-  std::shared_ptr<File> find_file(InodeId inode_id) const;
-  std::shared_ptr<File> begin_locked_request(InodeId inode_id);
+  std::shared_ptr<CachedPages> find_file(InodeId inode_id) const { return inodes_.get_state(inode_id).pages; }
+  std::shared_ptr<CachedPages> begin_locked_request(InodeId inode_id);
   Status add_pages_to_watchdog(InodeId inode_id, uint64_t end_offset);
   // Drops the pages of a file if their snapshots need too much memory.
   Task<> limit_snapshots(InodeId inode_id);
   // Writes `ranges` of `data`, which starts at `offset`, together with the file's bytes between them. Returns
   // false if it has written nothing.
-  Task<bool> write_merged_ranges(OpenFile& file, const File& state, uint64_t offset, ByteChain data,
+  Task<bool> write_merged_ranges(OpenFile& file, const CachedPages& state, uint64_t offset, ByteChain data,
                                  const RangeList& ranges);
   TimePoint compute_watchdog_deadline(InodeId inode_id, TimePoint now);
   Task<> renew_watchdog_deadline();
-  Task<Status> extend_last_page(InodeId inode_id, File& file, uint64_t size, Task<Status> change);
+  Task<Status> extend_last_page(InodeId inode_id, CachedPages& file, uint64_t size, Task<Status> change);
   // Returns once the kernel's size is at least `size`, or cannot be read.
   Task<> wait_for_kernel_size(InodeId inode_id, uint64_t size);
   // Returns an event that is set when the pages are dropped.
-  std::shared_ptr<Event> start_drop(InodeId inode_id, std::shared_ptr<File> file);
-  Task<> run_drop(InodeId inode_id, std::shared_ptr<File> file, std::shared_ptr<Event> dropped);
+  std::shared_ptr<Event> start_drop(InodeId inode_id, std::shared_ptr<CachedPages> file);
+  Task<> run_drop(InodeId inode_id, std::shared_ptr<CachedPages> file, std::shared_ptr<Event> dropped);
   Task<> invalidate_discarded_pages(InodeId inode_id);
   Task<> refresh_size_and_notify(InodeId inode_id, std::shared_ptr<Event> refreshed);
-  Task<> run_write_back(InodeId inode_id, std::shared_ptr<File> file, std::shared_ptr<Event> finished);
-  Task<> invalidate_range(InodeId inode_id, File& file, ByteRange range);
-  Task<bool> drop_unlocked_pages(InodeId inode_id, File& file, ByteRange dropped_range);
+  Task<> run_write_back(InodeId inode_id, std::shared_ptr<CachedPages> file, std::shared_ptr<Event> finished);
+  Task<> invalidate_range(InodeId inode_id, CachedPages& file, ByteRange range);
+  Task<bool> drop_unlocked_pages(InodeId inode_id, CachedPages& file, ByteRange dropped_range);
 
   Client& client_;
   KernelCache& kernel_cache_;
@@ -232,9 +167,9 @@ class PageCache final : private ExternalCache {
   PageWatchdog& watchdog_;
   absl::flat_hash_map<InodeId, size_t> watchdog_indexes_;  // Of the files that have had pages.
   Condition watchdog_file_added_;
-  absl::flat_hash_map<InodeId, std::shared_ptr<File>> files_;
+  CachedInodeTable& inodes_ = refresher_.get_inodes();
+  size_t open_file_count_ = 0;
   absl::btree_set<InodeId> mapped_inode_ids_;
-  absl::flat_hash_map<InodeId, TimePoint> truncation_times_;  // When each running truncation started.
   ForcedSizeTracker forced_sizes_{refresher_, inspector_};
   std::function<Task<bool>(InodeId)> refresh_handler_;
   ContentLeases leases_;
