@@ -53,14 +53,21 @@ WalkResults list_walk_results(const std::vector<const TreeState*>& states, const
   WalkResults results{.node_indexes = {0}};
   for (const std::string& name : path) {
     for (const size_t index : std::exchange(results.node_indexes, {})) {
+      bool is_admitted = false;  // By this state or an earlier one.
       for (const TreeState* state : states) {
         if (index >= state->nodes.size()) continue;
         const TreeState::Node& node = state->nodes[index];
         if (!node.is_directory) {
           results.error_codes.insert(ErrorCode::kNotDirectory);
-        } else if (!is_root && (node.mode & X_OK) == 0) {
+          continue;
+        }
+        if (is_root || (node.mode & X_OK) != 0) {
+          is_admitted = true;
+        } else {
           results.error_codes.insert(ErrorCode::kPermissionDenied);
-        } else if (const auto entry = node.entries.find(name); entry != node.entries.end()) {
+        }
+        if (!is_admitted) continue;
+        if (const auto entry = node.entries.find(name); entry != node.entries.end()) {
           results.node_indexes.insert(entry->second);
         } else {
           results.error_codes.insert(ErrorCode::kNotFound);

@@ -43,7 +43,8 @@ struct TreeState {
   std::vector<Node> nodes{1};  // The first is the tree's root.
 };
 
-// The results that a walk can have if each of its steps sees any of several states.
+// The results that a walk can have if each of its steps sees any of `states`, which are in the order of time.
+// As in Linux, the permission check of a directory is one step, and the lookup in it is a later one.
 struct WalkResults {
   std::set<size_t> node_indexes;
   std::set<ErrorCode> error_codes;
