@@ -41,6 +41,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [425](425-commits-are-prefixes.md) Each commit is a prefix of the writes
 - [426](426-shard-confirms-saves.md) The shard confirms saves
 - [427](427-layout-holds.md) Mirror commands wait for an immediate writer
+- [625](625-admission-check.md) One admission check
 
 ## Resync, repair and placement
 
@@ -172,6 +173,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [421](421-limits-of-fuse.md) Which limits no mount can close
 - [422](422-write-flags.md) Writes whose flags are unknown
 - [460](460-vfs-library.md) The mount's logic became a library
+- [626](626-cached-inode.md) One record of the kernel's state of a file
 - [471](471-path-walks-in-the-mount.md) The mount follows the kernel's path walk
 - [500](500-leases-in-the-kernel.md) Leases in the kernel
 - [490](490-displaced-permissions.md) The kernel gets new permissions before it checks them

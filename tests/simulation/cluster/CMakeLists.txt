@@ -1,4 +1,4 @@
-add_library(ridge_simulation_models STATIC append_model.cc clock_model.cc file_model.cc)
+add_library(ridge_simulation_models STATIC append_model.cc clock_model.cc file_model.cc tree_state.cc)
 target_include_directories(ridge_simulation_models PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(ridge_simulation_models PUBLIC ridge_layout)
 
@@ -13,7 +13,7 @@ foreach(source IN LISTS product_sources)
 endforeach()
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc ../kernel/*.cc)
-list(FILTER sources EXCLUDE REGEX "_model\\.cc$")
+list(FILTER sources EXCLUDE REGEX "(_model|tree_state)\\.cc$")
 add_executable(cluster_simulation ${sources} ${hooked_sources})
 target_compile_definitions(cluster_simulation PRIVATE RIDGE_SIMULATION_HOOKS)
 target_link_libraries(cluster_simulation PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json ridge_admin ridge_client
