@@ -204,3 +204,16 @@ def test_waiting_command_ends_and_leaves_nothing(host, event):
             assert (b"is revoked" if event == "revoke" else b"has ended") in output
         finally:
             process.kill()
+
+
+def test_mount_with_a_user_key_gives_the_rights_of_that_key(host):
+    write_files(host.root / "own", USER_ID, "a")
+    write_files(host.root / "other", OTHER_USER_ID, "a")
+    key_path = host.directory / "user.toml"
+    host.create_key(key_path, "--role", "user", "--uid", USER_ID, "--gid", USER_ID)
+    mount_point = host.cluster.mount("--config", key_path)
+    key_path.unlink()
+    assert host.run("cat", mount_point / "own/a", user=0).stdout == CONTENTS
+    host.run("rm", mount_point / "other/a", user=0, exit_code=3)
+    host.run("rm", "-r", mount_point / "own/a", user=0)
+    assert not (host.root / "own/a").exists()
