@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/wall_time.h"
 #include "layout/chunk.h"
 
 namespace ridge {
@@ -18,10 +19,8 @@ timespec to_timespec(WallTime time) {
 }
 
 TimeChange to_time_change(const timespec& time, bool is_now) {
-  constexpr int64_t kMaxSeconds = std::chrono::floor<std::chrono::seconds>(Duration::max()).count() - 1;
   if (is_now) return {};
-  return {WallTime(std::chrono::seconds(std::clamp(time.tv_sec, -kMaxSeconds, kMaxSeconds)) +
-                   Duration(time.tv_nsec))};
+  return {make_wall_time(time.tv_sec, time.tv_nsec)};
 }
 
 uint64_t count_blocks(const Attributes& attributes) {

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/wall_time.h"
 #include "fuse/isolated_thread.h"
 
 namespace ridge {
@@ -42,9 +43,7 @@ Result<CachedAttributes> run_access(const std::string& path, PathAccess access,
                 &status) != 0) {
       return make_system_error(errno, "statx");
     }
-    const auto to_time = [](statx_timestamp time) {
-      return WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
-    };
+    const auto to_time = [](statx_timestamp time) { return make_wall_time(time.tv_sec, time.tv_nsec); };
     return CachedAttributes{access == PathAccess::kSeek ? offset : status.stx_size, to_time(status.stx_mtime),
                             to_time(status.stx_atime)};
   });

@@ -3,6 +3,7 @@ import signal
 import stat
 import struct
 import subprocess
+import tempfile
 import uuid
 from collections.abc import Callable
 from pathlib import Path
@@ -118,6 +119,18 @@ def test_sparse_file_stays_sparse(shared_cluster: Cluster, store_directory: str,
             assert attributes.st_size == size and attributes.st_blocks * 512 < 4 * MIB
             for offset, data in extents.items():
                 assert os.pread(result.fileno(), len(data) + 2, offset - 1) == b"\0" + data + b"\0"
+
+
+@pytest.mark.parametrize("time_s", [9 * 10**9, 10**10, -10**10])
+def test_out_of_range_time_is_clamped(shared_cluster: Cluster, store_directory: str, time_s: int) -> None:
+    max_time_s = 2**63 // 10**9 - 1
+    # Unlike ext4, tmpfs stores any time.
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
+        os.utime(file.name, (time_s, time_s))
+        assert os.stat(file.name).st_mtime == time_s
+        shared_cluster.run("cp", "-p", file.name, f"ridge:{store_directory}/copy")
+        shared_cluster.run("cp", "-p", f"ridge:{store_directory}/copy", file.name)
+        assert os.stat(file.name).st_mtime == max(-max_time_s, min(time_s, max_time_s))
 
 
 def test_modes_times_and_no_clobber(shared_cluster: Cluster, store_directory: str, tmp_path: Path) -> None:

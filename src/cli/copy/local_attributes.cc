@@ -10,6 +10,8 @@
 
 #include <array>
 
+#include "base/wall_time.h"
+
 namespace ridge {
 namespace {
 
@@ -65,7 +67,7 @@ CopyNode make_local_node(const std::string& path, const struct stat& status) {
            .group_id = status.st_gid,
            .link_count = static_cast<uint32_t>(status.st_nlink),
            .size = static_cast<uint64_t>(status.st_size),
-           .modification_time = WallTime(status.st_mtim.tv_sec * 1s + status.st_mtim.tv_nsec * 1ns),
+           .modification_time = make_wall_time(status.st_mtim.tv_sec, status.st_mtim.tv_nsec),
            .device_number = status.st_rdev},
           status.st_dev};
 }
