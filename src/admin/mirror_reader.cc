@@ -1,6 +1,7 @@
 #include "admin/mirror_reader.h"
 
 #include "base/checksum.h"
+#include "cluster/rate_limiter.h"
 #include "protocol/storage_messages.h"
 
 namespace ridge {
@@ -154,6 +155,7 @@ Task<Status> MirrorReader::read_mirror(InodeId inode_id, MirrorId mirror_id, boo
       const uint64_t chunk_offset = get_chunk_range(page.chunks[index].index).begin;
       if (mirror.kind == MirrorKind::kData) RIDGE_CO_TRY(co_await send_zeros(chunk_offset - offset, sink));
       offset = chunk_offset + contents[index]->size();
+      co_await fetcher_.get_connection().get_rate_limiter().admit_own_call(1, contents[index]->size());
       RIDGE_CO_TRY(co_await sink(std::move(*contents[index])));
     }
   }

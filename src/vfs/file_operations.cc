@@ -349,6 +349,8 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
     co_return Error{ErrorCode::kUnsupported, "the destination range starts or ends inside a page"};
   }
   if (!data.empty()) {
+    request.count_read_bytes(data.size());
+    request.count_written_bytes(data.size());
     auto change = page_cache.run_write(
         destination_handle->leased_inode_id, range,
         request.run_until_abandoned(get_range_leases(request).write_bytes(

@@ -7,7 +7,20 @@ namespace {
 
 // The thread may call execve(2) with another environment, and its id may be used again.
 constexpr Duration kCallerLifetime = 2s;
+// While other jobs have caps, a caller also expires after this load, because its new job may be one of them.
+constexpr uint64_t kMaxUncappedRequestCount = 64;
+constexpr uint64_t kMaxUncappedBytes = kMiB;
 constexpr size_t kMaxPendingReadCount = 1024;
+
+bool are_only_other_jobs_capped(std::span<const RateLimit> limits, const std::string& job_id) {
+  bool has_job_limit = false;
+  for (const RateLimit& limit : limits) {
+    if (limit.subject.job_id.empty()) continue;
+    if (limit.subject.job_id == job_id) return false;
+    has_job_limit = true;
+  }
+  return has_job_limit;
+}
 
 }  // namespace
 
@@ -31,6 +44,13 @@ void LoadRecorder::record_load(Caller& caller, const Load& load) {
   if (caller.early_load) {
     *caller.early_load += load;
     return;
+  }
+  if (are_only_other_jobs_capped(connection_.get_settings().rate_limits, caller.owner.job_id)) {
+    const Load& total = caller.uncapped_load;
+    caller.uncapped_load += load;
+    if (total.request_count >= kMaxUncappedRequestCount ||
+        total.read_bytes + total.written_bytes >= kMaxUncappedBytes)
+      caller.expiry_time = get_time();
   }
   connection_.get_load_reporter().add_load(caller.owner, load);
   connection_.get_rate_limiter().charge_usage(caller.owner, load.request_count,

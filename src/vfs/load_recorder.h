@@ -16,6 +16,7 @@ class LoadRecorder {
     LoadOwner owner;
     TimePoint expiry_time;
     std::optional<Load> early_load = Load();  // Set until the job is known.
+    Load uncapped_load;                       // Counted while only other jobs have caps.
   };
 
   LoadRecorder(ClusterConnection& connection, CallerInspector& inspector)

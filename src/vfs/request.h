@@ -77,6 +77,7 @@ class Request final : private InterruptHandler {
   Task<> reply_on_helper_thread(ByteChain data);
   // From now on the caller waits for the handler's reply. Returns false if it has stopped waiting.
   bool ignore_interrupts();
+  void count_read_bytes(uint64_t byte_count) { read_bytes_ += byte_count; }
   void count_written_bytes(uint64_t byte_count) { written_bytes_ += byte_count; }
   // Replies with the errno value of `status`, unless a reply was sent.
   void finish(const Status& status);

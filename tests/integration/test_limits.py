@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -65,6 +66,37 @@ def test_bandwidth_cap_covers_all_processes_of_a_user(start_cluster):
 
     with ThreadPoolExecutor() as executor:
         assert measure_seconds(lambda: list(executor.map(copy_and_read, range(4)))) > 3.5
+
+
+COPY_SOURCE = """
+import os
+source, destination = os.open("source", os.O_RDONLY), os.open("copy", os.O_WRONLY | os.O_CREAT)
+while os.copy_file_range(source, destination, 1 << 20):
+    pass
+"""
+
+
+@pytest.mark.parametrize(("command", "uses_mount_before_execve"), [
+    pytest.param(["dd", "if=source", "of=copy", "bs=1M", "status=none"], True, id="execve"),
+    pytest.param(["cp", "source", "copy"], False, id="cp"),
+    pytest.param([sys.executable, "-c", COPY_SOURCE], False, id="copy_file_range"),
+    pytest.param([RIDGE, "mirror", "read", "--mirror-id", "1", "ridge:/source"], False, id="mirror read")])
+def test_bandwidth_cap_of_a_job_delays_each_transfer(start_cluster, command, uses_mount_before_execve):
+    cluster = start_cluster(storage_count=2)
+    cluster.write_file("/source", os.urandom(32 * MIB))
+    cluster.run("limit", "set", "--job", "71", "--bandwidth", "64K")
+    mount_point = cluster.mount()
+    # Popen calls chdir(2) before execve(2), without SLURM_JOB_ID. env(1) calls it with the variable.
+    with subprocess.Popen(
+        ["env", "-C", mount_point, *command], cwd=mount_point if uses_mount_before_execve else None,
+        env=cluster.environment | {"SLURM_JOB_ID": "71"}, stdout=subprocess.DEVNULL
+    ) as process:
+        try:
+            with pytest.raises(subprocess.TimeoutExpired):
+                process.wait(3)
+        finally:
+            cluster.run("limit", "remove", "--job", "71")
+        assert process.wait(120) == 0
 
 
 def test_operation_cap_of_a_job_applies_on_a_mount(start_cluster):
