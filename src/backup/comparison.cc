@@ -44,7 +44,7 @@ struct InodeRecord {
   // For an inode that the backup lacks, the changes that are still in effect take precedence.
   std::optional<InodeSummary> present;
   std::vector<LoggedDeletion> deletions_by_restore_count;
-  bool has_undone_deletion = false;
+  std::vector<LoggedDeletion> undone_deletions_by_restore_count;  // Of an inode that the backup lacks.
   bool is_unreadable = false;
   bool has_unknown_permissions = false;
   std::vector<LoggedPermissions> permissions_by_restore_count;
@@ -186,8 +186,7 @@ void merge_permissions(const BatchPosition& position, const Permissions& permiss
 }
 
 // A restore from the trash takes a deletion back.
-void merge_deletion(const BatchPosition& position, bool is_deleted, InodeRecord& record) {
-  std::vector<LoggedDeletion>& history = record.deletions_by_restore_count;
+void merge_deletion(const BatchPosition& position, bool is_deleted, std::vector<LoggedDeletion>& history) {
   if (history.size() <= position.restore_count) history.resize(position.restore_count + 1);
   if (position.sequence >= history[position.restore_count].sequence)
     history[position.restore_count] = {position.sequence, is_deleted};
@@ -201,10 +200,9 @@ void merge_change(InodeRecords& records, const BatchPosition& position, const In
     record.has_unknown_permissions |= !change.permissions;
     if (record.older && change.permissions) merge_permissions(position, *change.permissions, record);
   }
-  if (record.older || !position.is_undone)
-    merge_deletion(position, !change.link, record);
-  else
-    record.has_undone_deletion |= !change.link;
+  merge_deletion(position, !change.link,
+                 record.older || !position.is_undone ? record.deletions_by_restore_count
+                                                     : record.undone_deletions_by_restore_count);
   records.store_record(change.inode_id, record);
 }
 
@@ -215,8 +213,11 @@ std::optional<InodeSummary> get_older_summary(const InodeRecord& record) { retur
 std::optional<InodeSummary> get_newer_summary(const InodeRecord& record) { return record.newer; }
 
 std::optional<InodeSummary> get_logged_summary(const InodeRecord& record) {
-  if (std::ranges::any_of(record.deletions_by_restore_count, &LoggedDeletion::is_deleted) ||
-      (record.has_undone_deletion && !record.present))
+  const auto has_deletion = [](const auto& history) {
+    return std::ranges::any_of(history, &LoggedDeletion::is_deleted);
+  };
+  if (has_deletion(record.deletions_by_restore_count) ||
+      (has_deletion(record.undone_deletions_by_restore_count) && !record.present))
     return std::nullopt;
   return record.present ? record.present : record.newer ? record.newer : record.older;
 }

@@ -302,3 +302,17 @@ def test_backup_has_the_trash(start_cluster, tmp_path):
     for name in ("before", "after", "undone"):
         assert cluster.read_file(f"/{name}") == name.encode()
     cluster.run("fsck")
+
+
+def test_backup_diff_names_a_new_file_that_left_the_trash(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    cluster.run("backup", "create", tmp_path / "backup")
+    for name in ("removed", "restored"):
+        cluster.write_file(f"/{name}", name.encode())
+        cluster.run("rm", f"ridge:/{name}")
+    cluster.run("trash", "restore", "ridge:/restored")
+    cluster.run_local("wipe", "meta-0")
+    restore_node(cluster, "meta-0", tmp_path / "backup")
+    cluster.run_local("up")
+    rows = cluster.run_json("backup", "diff", tmp_path / "backup", "--disks-are-current")
+    assert [(row["change"], row["path"]) for row in rows] == [("created", "/restored")]
