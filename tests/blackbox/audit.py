@@ -1,6 +1,7 @@
 """Creates the test's directories, and examines every file once clients and faults have stopped."""
 
 import contextlib
+import datetime
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +12,7 @@ from history import JsonObject, Recorder
 from library_client import LibraryClient
 from namespace_worker import MOVING_DIRECTORY_COUNT, PARENTS, get_marker_path
 from worker import Worker
-from workload import BURST, LOG, POLICIES, ROOT, SHARED, TEMPORARY, WHOLE, Key, parse_key
+from workload import BURST, LOG, POLICIES, ROOT, SHARED, TEMPORARY, TRASHED, WHOLE, Key, parse_key
 
 _READER_COUNT = 32
 # An unlinked file exists for 9 s after its last close, and a killed client's files close after 30 s.
@@ -27,7 +28,7 @@ def prepare_files(deployment: Deployment) -> None:
     for name, policy in POLICIES.items():
         deployment.run_checked("mkdir", f"ridge:{ROOT}/{name}")
         deployment.run_checked("policy", "set", f"ridge:{ROOT}/{name}", *policy.options)
-        families = (WHOLE, SHARED, LOG, BURST, TEMPORARY)
+        families = (WHOLE, SHARED, LOG, BURST, TRASHED, TEMPORARY)
         deployment.run_checked("mkdir", paths=[f"{ROOT}/{name}/{family}" for family in families])
     markers = [get_marker_path(index, 0) for index in range(MOVING_DIRECTORY_COUNT)]
     deployment.run_checked("mkdir", "-p", paths=PARENTS + markers)
@@ -50,6 +51,7 @@ class Audit:
         lost_files: list[JsonObject] = []
         lost_keys: list[Key] = []
         with self._recorder.record("audit"):
+            self._restore_trash()
             keys = self._list_keys()
             lost_files = list_lost_files(self._deployment, self._recorder)
             lost_keys = [key for file in lost_files if (key := parse_key(file["path"]))]
@@ -66,6 +68,8 @@ class Audit:
                 raise OSError(f"the listed files have the states {states}, but the status is {status}")
         with self._recorder.record("requirement", name="lost files can be replaced"):
             self._clear_losses(lost_keys)
+            if cleared_paths := [key.path for key in lost_keys if key.family == TRASHED]:
+                self._deployment.run_checked("trash", "purge", *(f"ridge:{path}" for path in cleared_paths))
             # Only a recorded flag is dismissed, so the checker sees each one.
             if flagged_paths := list_flagged_paths(self._deployment, self._recorder):
                 self._deployment.run_checked("lost", "dismiss", paths=flagged_paths)
@@ -104,13 +108,25 @@ class Audit:
             for layout in self._deployment.run_checked("find", f"ridge:{ROOT}"):
                 self._recorder.record_operation("final_layout", layout.pop("path"), start, **layout)
 
+    def _restore_trash(self) -> None:
+        """Restores the files of the family TRASHED, so that the audit reads them like all others."""
+        start = time.time()
+        entries = [row for row in self._deployment.run_checked("trash", "list") if not row["is_directory"]]
+        times = (datetime.datetime.fromisoformat(entry["deletion_time"]).timestamp() for entry in entries)
+        paths = [row["path"] for row in entries if (key := parse_key(row["path"])) and key.family == TRASHED]
+        oldest_time = min(times, default=0)
+        self._recorder.record_operation("trash_list", "", start, paths=paths, oldest_time=oldest_time)
+        for directory in {path.rpartition("/")[0] for path in paths}:
+            # The command reports a lost file as an error. The checker requires a fault for each of those.
+            self._deployment.run("trash", "restore", f"ridge:{directory}")
+
     def _list_keys(self) -> list[Key]:
         """Returns the keys that exist or may exist. It removes what killed clients left behind."""
         paths = [layout["path"] for layout in self._deployment.run_checked("find", f"ridge:{ROOT}")]
         if temporary_paths := [path for path in paths if parse_key(path) is None]:
             self._deployment.run_checked("rm", paths=temporary_paths)
         workload = self._deployment.workload
-        found_keys = [key for key in map(parse_key, paths) if key and key.family in (LOG, BURST)]
+        found_keys = [key for key in map(parse_key, paths) if key and key.family in (LOG, BURST, TRASHED)]
         return [*workload.list_keys(WHOLE), *workload.list_keys(SHARED), *found_keys]
 
     def _clear_losses(self, keys: list[Key]) -> None:

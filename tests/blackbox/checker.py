@@ -45,12 +45,23 @@ def _check_audit(history: list[Operation], files: OperationsByPath, audit: Opera
             yield f"P1 false loss: 'ridge lost list' names the file of {read}"
 
 
+def _is_undone_removal(operation: Operation, listing: Operation | None, clock_skew_s: float) -> bool:
+    """Whether the audit must restore the file. The trash's limit may purge only its oldest entries."""
+    if not operation.fields.get("is_trashed") or "versions" in operation.fields or listing is None:
+        return False
+    return operation.path in listing.fields["paths"] or (
+        operation.start - clock_skew_s > listing.fields["oldest_time"]
+    )
+
+
 def check_history(history: list[Operation], clock_skew_s: float = 0) -> list[str]:
     """Returns the violations. `clock_skew_s` bounds the difference between the clocks of any two hosts."""
     model = FaultModel(history, clock_skew_s)
     files: OperationsByPath = defaultdict(list)
-    for operation in (operation for operation in history if operation.path):
-        files[operation.path].append(operation)
+    trash_listing = next((listing for listing in history if listing.kind == "trash_list"), None)
+    for operation in history:
+        if operation.path and not _is_undone_removal(operation, trash_listing, clock_skew_s):
+            files[operation.path].append(operation)
     violations = list(check_namespace(history, clock_skew_s))
     for path, operations in files.items():
         if key := parse_key(path):

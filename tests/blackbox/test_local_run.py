@@ -48,6 +48,26 @@ def test_history_has_every_fault_and_no_violation(history: list[Operation]) -> N
         assert len({change.client for change in changes if change.succeeded}) == 2
 
 
+@pytest.mark.parametrize(("alteration", "violation"), [("omit", "P1 missing"), ("corrupt", "P3 corrupt")])
+def test_wrong_restore_from_the_trash_is_detected(
+    history: list[Operation], alteration: str, violation: str
+) -> None:
+    listing = next(listing for listing in history if listing.kind == "trash_list")
+    removed_paths = [
+        removal.path for removal in history
+        if removal.succeeded and removal.path in listing.fields["paths"] and removal.fields.get("is_trashed")
+    ]
+    saved_paths = {put.path for put in history if put.kind == "put" and put.succeeded}
+    reads = {read.path: read for read in reversed(history) if read.client == "audit" and read.kind == "get"}
+    read = [reads[path] for path in removed_paths if path in saved_paths and reads[path].succeeded][-1]
+    if alteration == "omit":
+        listing.fields["paths"].remove(read.path)
+        history.remove(read)
+    else:
+        read.fields["versions"] = [None]
+    assert {text.split(":")[0] for text in check_history(history)} == {violation}
+
+
 def test_final_read_of_an_overwritten_version_is_detected(history: list[Operation]) -> None:
     first_puts: dict[str, Operation] = {}
     old_versions = {}

@@ -21,7 +21,7 @@ from contents import (
 from history import Recorder
 from library_client import LibraryClient
 from mount_client import MountClient
-from workload import BURST, LOG, SHARED, SHARED_BLOCK_COUNT, WHOLE, Key, Workload, choose_file_size
+from workload import BURST, LOG, SHARED, SHARED_BLOCK_COUNT, TRASHED, WHOLE, Key, Workload, choose_file_size
 
 MAX_OPEN_FILE_COUNT = 8
 MAX_RANGE_BLOCK_COUNT = 6
@@ -35,13 +35,16 @@ class Worker:
         self._open_files: dict[str, int] = {}
 
     def run_random_operation(self, workload: Workload, generator: random.Random) -> None:
-        family = generator.choices((WHOLE, SHARED, LOG), weights=(10, 9, 1))[0]
+        family = generator.choices((WHOLE, SHARED, LOG, TRASHED), weights=(10, 9, 1, 1))[0]
         key = workload.choose_key(generator, family)
         is_read = generator.random() < (0.2 if family == LOG else 0.55)
         is_erase = key.is_erasable and generator.random() < 0.25
         first = generator.randrange(SHARED_BLOCK_COUNT)
         blocks = range(first, min(first + generator.randint(1, MAX_RANGE_BLOCK_COUNT), SHARED_BLOCK_COUNT))
-        if family == SHARED and is_read:
+        if family == TRASHED:
+            self.put_file(key, choose_file_size(generator))
+            self.remove_file(key, is_trashed=True)
+        elif family == SHARED and is_read:
             self.read_blocks(key, blocks)
         elif is_read:
             self.read_file(key)
@@ -62,8 +65,8 @@ class Worker:
         with self._recorder.record("put", key.path, version=version, size=len(data)):
             self._client.put_file(key.path, data)
 
-    def remove_file(self, key: Key) -> None:
-        with self._recorder.record("remove", key.path) as reply:
+    def remove_file(self, key: Key, **fields: bool) -> None:
+        with self._recorder.record("remove", key.path, **fields) as reply:
             try:
                 self._client.remove_file(key.path)
             except FileNotFoundError:
@@ -78,7 +81,7 @@ class Worker:
             return "versions" in reply
         with self._recorder.record("read_log" if key.family == LOG else "get", key.path, **fields) as reply:
             try:
-                if key.family == WHOLE:
+                if key.family in (WHOLE, TRASHED):
                     reply["versions"] = self._client.read_file_versions(key.path)
                 elif key.family == BURST:
                     reply["versions"] = [decode_new_file(key.path, self._client.get_file(key.path))]

@@ -13,6 +13,8 @@ WHOLE, SHARED, LOG = "whole", "shared", "log"
 # Files that are written once. Their path ends in INDEX // BURST_FILE_COUNT / INDEX.
 BURST = "burst"
 BURST_FILE_COUNT = 32
+# Files that are put once and removed at once. The audit restores them from the trash.
+TRASHED = "trashed"
 # Holds files until they are renamed.
 TEMPORARY = "temporary"
 SHARED_BLOCK_COUNT = 48
@@ -99,6 +101,8 @@ class Workload:
     def choose_key(self, generator: random.Random, family: str, policy: str = "") -> Key:
         """The probability of an index is about proportional to its inverse, as in Zipf's law."""
         policy = policy or generator.choice(self.list_policies(family))
+        if family == TRASHED:
+            return Key(policy, family, random.SystemRandom().getrandbits(63))
         if family == LOG:
             return Key(policy, family, int(time.time() / LOG_ROTATION_S))
         return Key(policy, family, int((self.get_key_count(family) + 1) ** generator.random()) - 1)

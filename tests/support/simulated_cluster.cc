@@ -34,7 +34,6 @@ Task<Status> run_threads(uint32_t thread_count, std::function<Task<Status>(uint3
 }
 
 Task<Status> run_meta(MetaNodeOptions options) {
-  options.shard.root_trash_retention = 0s;  // Most tests expect a deletion to free space.
   RIDGE_CO_ASSIGN(const MetaDirectory directory, co_await open_meta_directory(options));
   co_return co_await run_threads(directory.identity.thread_count, [&](uint32_t index) {
     return run_meta_thread(options, directory, index, open_memory_store);
@@ -137,6 +136,7 @@ MetaNodeOptions& SimulatedCluster::get_meta_options(const std::string& node_name
   if (is_new) {
     entry->second.node = make_node_options(node_name);
     entry->second.data_directory = "/data";
+    if (!options_.has_trash) entry->second.shard.root_trash_retention = 0s;
     meta_names_.push_back(node_name);
   }
   return entry->second;

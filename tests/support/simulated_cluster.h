@@ -25,7 +25,8 @@ struct SimulatedClusterOptions {
   // Each node gets a copy, with its own name, addresses and directory.
   MetaNodeOptions meta{.root = {.failure_delay = 60s, .meta_failure_delay = 60s}};
   TargetOptions target{.capacity_bytes = kGiB};
-  WriteShapeOptions write_shape;                       // Of the clients.
+  bool has_trash = false;         // Of the root directory. Most tests expect a deletion to free space.
+  WriteShapeOptions write_shape;  // Of the clients.
   uint32_t client_format_version = kMaxFormatVersion;  // The newest that the clients support.
 };
 

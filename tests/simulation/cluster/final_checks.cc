@@ -10,6 +10,7 @@
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
 #include "simulation/cluster/safety_checks.h"
+#include "simulation/cluster/trash_workload.h"
 
 namespace ridge {
 namespace {
@@ -230,6 +231,9 @@ class FinalChecker {
     for (const auto& [path, fault_tolerance] : fault_tolerances_) {
       CO_ASSERT_ASSIGN(const Link link, co_await client_.resolve_link({}, path));
       CO_ASSERT_OK(co_await client_.get_namespace().unlink({}, link.directory_id, link.name));
+    }
+    if (get_hooks().has_default_trash) {
+      CO_ASSERT_OK(co_await purge_trash(client_, "/"));
     }
     for (const TimePoint deadline = get_time() + kConvergenceTimeout;; co_await sleep_for(1s)) {
       CO_ASSERT_ASSIGN(const ShardStatus status, co_await get_file_status(connection_));

@@ -15,6 +15,7 @@ namespace ridge {
 
 struct SimulationHooks {
   std::string planted_bug_name;
+  bool has_default_trash = false;                      // In the present run.
   bool has_injected_fault = false;                     // In the present run.
   std::multiset<std::string_view> active_fault_names;  // For RIDGE_IS_FAULT_INJECTED.
   std::map<std::string, uint64_t, std::less<>> counters;

@@ -179,6 +179,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   auto* failures = new ridge::FailureCollector;  // GoogleTest owns it.
   listeners.Append(failures);
   for (uint64_t seed = first_seed; seed < first_seed + seed_count && failures->messages.empty(); ++seed) {
+    ridge::get_hooks().has_default_trash = seed % 3 == 1;
     setitimer(ITIMER_VIRTUAL, &ridge::kSeedCpuLimit, nullptr);
     const uint64_t trace_hash = ridge::run_simulation(
         [&](ridge::Simulator& simulator) {

@@ -5,6 +5,7 @@
 #include "admin/cluster_admin.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
+#include "simulation/cluster/trash_workload.h"
 #include "simulation/cluster/workload.h"
 #include "support/restored_cluster.h"
 
@@ -52,6 +53,9 @@ class OverrideCheck {
     co_await tasks.join();
     CO_ASSERT_OK(co_await cluster_.wait_until_ready()) << "no convergence after an override";
     co_await sleep_for(kRepairTimeout);
+    if (get_hooks().has_default_trash) {
+      CO_ASSERT_OK(co_await purge_trash(*client_, "/"));
+    }
     for (const Name& name : names_) co_await check_name(name);
     for (const char* name : {kOldDirectoryName, kNewDirectoryName}) co_await check_assumed_path(name);
   }
@@ -62,6 +66,7 @@ class OverrideCheck {
     options.meta.shard.partition_entry_count = draw_value({4, 8, 2048, 2048});
     options.meta.shard.session_timeout = 8s;
     options.meta.shard.orphan_retention = 32s;
+    options.has_trash = get_hooks().has_default_trash;
     return options;
   }
 

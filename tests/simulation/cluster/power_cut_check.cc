@@ -67,7 +67,8 @@ class PowerCutCheck {
             .servers_per_domain = draw_value({1U, 1U, 2U}),
             .thread_count = draw_value({1U, 1U, 2U}),
             .shard_count = draw_integer(1, 3),
-            .meta = {}};
+            .meta = {},
+            .has_trash = get_hooks().has_default_trash};
   }
 
   const std::string& get_silent_name() const { return meta_names_.front(); }

@@ -1,6 +1,7 @@
 #include "simulation/cluster/scenario.h"
 
 #include "layout/chunk.h"
+#include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
 
 namespace ridge {
@@ -49,6 +50,7 @@ SimulatedClusterOptions draw_cluster_options() {
   }
   // Groups this small divide most stripes, so relocation meets every other operation.
   if (draw_boolean(0.2)) cluster.meta.root.placement_group_size = draw_value({2, 3});
+  cluster.has_trash = get_hooks().has_default_trash;
   cluster.target.cache_bytes = draw_value({uint64_t{0}, 16 * kMiB});
   return cluster;
 }

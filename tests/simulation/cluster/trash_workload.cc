@@ -95,7 +95,7 @@ class TrashWorkload final : public Workload {
     // The later checks expect each blob to belong to a file with a name.
     CO_ASSERT_OK(co_await remove_tree(client.get_shard_caller(), {}, {kRootInode, "trash"}, root_id_,
                                       {expect_removal}));
-    CO_ASSERT_OK(co_await apply_action(client, TrashAction::kPurge, "/trash"));
+    CO_ASSERT_OK(co_await purge_trash(client, "/trash"));
   }
 
  private:
@@ -147,6 +147,10 @@ class TrashWorkload final : public Workload {
 };
 
 }  // namespace
+
+Task<Status> purge_trash(Client& client, std::string path) {
+  return apply_action(client, TrashAction::kPurge, std::move(path));
+}
 
 std::unique_ptr<Workload> make_trash_workload() { return std::make_unique<TrashWorkload>(); }
 
