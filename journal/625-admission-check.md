@@ -19,3 +19,6 @@ do on a file with lost bytes. A split still checks the quotas of its new file it
 | --- | --- |
 | Pass the new size to `check_change` | The size after a write is known only once the editor has validated it, and a new file has no mirrors yet. So the permit has the quota check, and `FileEdit` calls it |
 | A type that hides the editor's content methods | All background work shares `LayoutEditor`. The assertion covers every method, also a future one |
+
+**Not done.** The cause of a wait is still side state, in `take_wait_request()` and `take_demand()`. Two error codes that never leave the shard can replace both.
+That changes `base/result.h`, and on the loaded machine the rebuild reached only 102 objects in 7 minutes.
