@@ -46,7 +46,35 @@ A file's bytes on the targets are estimated from its share of blobs there.
 | A restore succeeded for a lost file | The listing has `is_lost`, and the restore reports an error after it has restored the name | Counting such files in `status` and `fsck`: deleting a lost file is the documented way to clear it. Refusing the restore: its other chunks are readable |
 | `--dry-run` checked nothing | The shard runs the same transaction, and aborts it after the last check | Checks in the command: they would duplicate the shard's rules |
 
-The cost of the entries with a retention of 0 was not measured.
+## What the fault tests found
+
+Every third seed of the simulation now has the default retention. 600 ordinary seeds, 200 with mounts, 400 with an override and 60 with a power cut passed; a third of each had the trash.
+
+The black-box test's first run with restores from the trash found that `backup diff` omitted a file that was created, removed and restored after the backup.
+For an inode that the backup lacks, a deletion in the undone history still counted as final. That history now follows its last change too.
+
+## Cost
+
+CPU of all processes in microseconds per file, with the metadata nodes' part in parentheses. The cluster had 4 storage servers, 3 metadata nodes and 4 shards on tmpfs.
+The machine was heavily loaded (load average 60 to 140 on 32 cores, and 600 in the last run with expiry). On and off alternated; the runs with expiry came afterwards.
+
+| Work | Trash on | Retention 0 |
+| --- | --- | --- |
+| `bench checkpoint --workload small --scale 0.4 --clients 4`: 204,000 files, with the read-back | 390, 381, 425 (104, 98, 105) | 379, 389, 382 (95, 98, 93) |
+| `--workload rewrite --rename --scale 0.08`: 40,800 files, of which 20,000 are replaced | 852, 844, 861 | 850, 824, 850 |
+| `rm -r` of the 204,000 files, until it returns | 50, 43, 40 (50, 43, 40) | |
+| The same until the blobs are deleted, after an expiry of 10 s if the trash is on | 134, 156, 144 (95, 114, 104) | 72, 59, 64 (37, 30, 33) |
+| `trash purge` of those files, until the blobs are deleted | 224, 198, 209 (84, 80, 79) | |
+| Idle after `rm -r`: milliseconds of the metadata nodes' CPU in each second | 125, 26, 25 | 21, 25, 21 |
+
+The goal was at most 5% of a burst. The medians differ by 2% and, with replacing renames, by 0.3%. The worst pair differs by 11%, in a run that took 55 s instead of 35 s.
+A burst of new files runs no code of the trash.
+
+A file's whole way through the trash costs about 80 µs more than its immediate deletion, which is a fifth of its burst. Nearly all of that comes at the expiry, on the metadata nodes.
+So a job that deletes as many files as it writes pays more than 5% in the long run. That part was not profiled, and neither was the storage servers' higher CPU in `trash purge`.
+
+The runs with a retention of 0 store an entry for each removed directory, because the trash is on when a cluster is created. A store that never had it was not measured.
+The request counts of mounts are tested on a cluster with the trash on.
 
 ## What else had to change
 
