@@ -22,7 +22,11 @@ A refresh must not wait for an unlink, so its reply, which no `stat` returns, ha
 
 **Cost.** No request. One table entry for each lookup of a file, and a wait only beside the removal of one of several names. Speed was not measured.
 
-**Remaining, by reading.** The kernel's count can also reach 0 if another client adds a link between the lookup and the request of this mount's unlink. That shows only in a `link` of
-/proc/self/fd/N that makes no permission check, until the next `fstat`. The wait needs the unlinking thread's entry in /proc, as that for a forced size does.
+**Another client's link.** The count also reached 0 if another client added a link between the lookup and the request of this mount's unlink. 3 of the 4 cases of
+`test_link_succeeds_after_an_unlink_beside_the_link_of_another_mount` failed. The reply to a removal now names the file that has lost its last name. If the lookup showed one link and the reply
+does not name that file, the mount reads it, and refreshes the kernel's count before it answers. So the removal of a file on another shard than its name costs one more read.
+
+**Remaining, by reading.** The lookup shows several links, other clients remove all but one and add another, and a getattr comes between those two, all during one unlink.
+The refresh also fails for a name in the root, on a mount that has opened no file yet. The wait needs the unlinking thread's entry in /proc, as that for a forced size does.
 
 **Test.** `test_link_succeeds_after_an_unlink_beside_fstat` now uses a set-user-ID file. 3 of its 4 cases failed in one run without the fix. The kernel model has no link counts.

@@ -23,6 +23,10 @@ My first version refused the lookup after any move between the two directories. 
 
 **Cost.** Without leases, no request unless the kernel would have failed the call. With leases, a rename below such an ancestor asks for the directories whose leases it lacks. Speed was not measured.
 
-**Remaining, by reading.** The kernel repeats a call once, so a rename that needs this retry and another gets ESTALE. With leases, ENOTEMPTY remains for the 125 ms in which the source's name is leased.
+**Leased sources.** Two more cases repeated with `-o leases`. A rename over the former ancestor of the source's directory gave ENOTEMPTY in 23 of 24 calls, because the kernel sent no lookup
+of the source. So each directory with a leased name below the target now counts as the source's. And a rename whose node the kernel could not move gave ESTALE, because only its retry
+showed which ancestor was the source. The fallback now takes that name from the call. 1,014 renames beside continuous moves, with and without leases, gave no ESTALE, nor did a changed path of the source: the walk to a parent has its own retry.
+
+**Remaining, by reading.** That ESTALE remains on a mount with leases and without access to the caller.
 
 **Tests.** `tests/integration/mount/test_mount_kernel_checks.py`. The mount simulation has no planted bug for it.

@@ -17,16 +17,13 @@ Removing `default_permissions` would have fixed all three, but shows the names i
 **Directories, FIFOs and devices** had no content lease, so case 1 remained for them. `fuse_do_setattr` (Linux 6.12, fs/fuse/dir.c:1930) calls `setattr_prepare` on the cached owner before any request, and
 `fuse_reverse_inval_inode` (fs/fuse/inode.c:544) does not change that owner. Only a reply does, so the `chown` must wait for a refresh.
 
-| Option | Verdict |
-| --- | --- |
-| A stored open for each `opendir` and each lookup of a special file | It recalls only the mounts that need it. But `-o leases` sends no request for those, and each would need a close report |
-| A recall from all content holders of the shard (built) | No request while the mount's content leases on that shard are valid |
+The first fix recalled all content holders of the shard. [Owner watches](../635-owner-watches.md) have replaced it.
 
-`OwnerWatcher` keeps those leases valid while a directory is open, or the kernel references a FIFO or device. It refreshes a directory with `DirectoryRefresher`, and a special file through the hidden directory.
-The costs, by reading: the first `opendir` on an idle shard waits for a renewal and reads the directory again, as the first open of a file does. Each change of such an inode's owner or group sends one recall to each holder.
-A mount that only has a directory open is now a holder too. None of this was measured, and the kernel model has no `fchmod`.
+**Overlapping changes.** The kernel applies the reply to a setattr even if it has newer attributes. After two mounts' `fchown` of one directory or FIFO, one of them kept the loser's owner, and
+refused the winner. A setattr now reads the inode again if any change of an owner has arrived meanwhile, and a refresh waits until the caller of the last setattr has run. Regular files did not show it.
 
-**Remaining, by reading:** A descriptor with `O_PATH` is no open, so `fchownat` with `AT_EMPTY_PATH` can check the earlier owner. So can a mount after its own `chown` of a FIFO overlaps another client's, and a paused mount.
+**Remaining:** `fchownat` on an `O_PATH` descriptor checks the earlier owner, in every run. Its open is an ordinary lookup, or no request at all with leases, and its close sends nothing.
+A fix would have to watch every inode in the kernel's cache, or drop `default_permissions`. It is in docs/limits.md.
 
 **Tests:** `tests/integration/mount/test_mount_permission_changes.py`, and `ChangesOfTheModeWaitForTheRefreshAcrossFailovers`. `PagesOutlastChangesOfTimesAndMirrors` used a `chmod` as its harmless change, and now sets a time.
 

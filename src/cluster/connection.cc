@@ -10,6 +10,7 @@
 #include "protocol/lease_messages.h"
 #include "protocol/mirror_messages.h"
 #include "protocol/namespace_messages.h"
+#include "protocol/owner_watch_messages.h"
 #include "protocol/shard_admin_messages.h"
 
 namespace ridge {
@@ -33,7 +34,8 @@ bool is_leader_lost(const Error& error) {
 // These wait for an event, so their duration is no latency.
 constexpr std::array kLongPollMethods = {PollRecallsRequest::kMethod, SetLockRequest::kMethod,
                                          TestLockRequest::kMethod,    ConfirmLocksRequest::kMethod,
-                                         WaitForFileRequest::kMethod, WaitForShardRequest::kMethod};
+                                         WaitForFileRequest::kMethod, WaitForShardRequest::kMethod,
+                                         PollMailboxRequest::kMethod};
 
 }  // namespace
 

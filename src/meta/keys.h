@@ -49,6 +49,7 @@ enum class ExtendedKey : uint8_t {
   kDisplacedChunk = 'g',
   kTreeJob = 'j',
   kLockHolder = 'l',
+  kMailbox = 'm',
   kDirectoryWatchers = 'w',
 };
 

@@ -6,6 +6,7 @@
 #include "meta/files/reclamation/restored_deletions.h"
 #include "meta/jobs/job_coordinator.h"
 #include "meta/jobs/step_runner.h"
+#include "meta/leases/mailbox_table.h"
 #include "meta/leases/range_lease_service.h"
 #include "meta/lifecycle/rule_service.h"
 #include "meta/namespace/namespace.h"
@@ -50,6 +51,9 @@ class ShardService final : public LeaderService {
     service_.add_handler(this, &ShardService::handle_wait_for_invalidation);
     service_.add_handler(this, &ShardService::handle_lease_range);
     service_.add_handler(this, &ShardService::handle_release_ranges);
+    service_.add_handler(&shard_.get_leases().get_owner_watches(), &OwnerWatchTable::renew_watches);
+    service_.add_handler(&mailboxes_, &MailboxTable::poll_mailbox);
+    service_.add_handler(&mailboxes_, &MailboxTable::deliver_change);
     add_trash_handlers(service_, namespace_);
     trash_purger_.add_handlers(service_);
     rule_service_.add_handlers(service_);
@@ -169,6 +173,7 @@ class ShardService final : public LeaderService {
   TreeJobCoordinator job_coordinator_{namespace_};
   TrashPurger trash_purger_{namespace_};
   LifecycleRuleService rule_service_{namespace_};
+  MailboxTable mailboxes_{shard_.get_leadership()};
   RpcService service_;
   absl::btree_map<std::pair<SessionId, uint64_t>, DeferredReport>
       deferred_reports_;  // By session and key id.

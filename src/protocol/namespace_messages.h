@@ -46,6 +46,7 @@ struct OpenOptions {
   // With `should_lease`: the client's kernel uses the leases for up to kLeaseGracePeriodCount periods beyond
   // their validity. A directory gets LeaseKind::kPermissions, and kInode unless it has just changed.
   bool has_kernel_cache = false;
+  bool should_watch_owner = false;  // In a read (owner_watch_messages.h). `has_kernel_cache` implies it.
 };
 
 // A tree with less room than this counts as being at its quota.
@@ -154,11 +155,15 @@ struct CreateRequest {
   ShardId directory_shard_id{};
 };
 
+struct RemoveReply {
+  InodeId unnamed_inode_id{};  // The file that has lost its last name. Zero also if it is on another shard.
+};
+
 // A mutation: unlink(2), or rmdir(2) if `is_directory`.
 struct RemoveRequest {
   static constexpr MethodId kMethod = 414;
   static constexpr Role kMinimumRole = Role::kUser;
-  using Reply = EmptyReply;
+  using Reply = RemoveReply;
 
   RequestHeader header;
   InodeId directory_id{};
@@ -185,7 +190,7 @@ enum class RenameMode : uint8_t { kReplace = 0, kNoReplace };
 struct RenameRequest {
   static constexpr MethodId kMethod = 416;
   static constexpr Role kMinimumRole = Role::kUser;
-  using Reply = EmptyReply;
+  using Reply = RemoveReply;
 
   RequestHeader header;
   InodeId directory_id{};

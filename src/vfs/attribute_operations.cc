@@ -247,6 +247,9 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
     co_await context.page_cache.write_back_pages(inode_id);
   const auto tracking = context.page_cache.track_locked_request(inode_id);
   ForcedSizeTracker::Scope scope(context.page_cache.get_forced_sizes(), inode_id);
+  const OwnerWatcher::Setattr setattr{request.get_node_id(), request.get_thread_id(),
+                                      request.get_directory_record_count(),
+                                      context.owners.get_change_count()};
   RIDGE_CO_ASSIGN(const Attributes attributes, co_await change_attributes(request, inode_id, change));
   if (attributes.type == FileType::kRegular) {
     if (change.changes_permissions()) context.lookup_opens.erase_repeated_permissions(inode_id);
@@ -254,10 +257,7 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
         request, scope, change.size ? ForcedReplyKind::kTruncation : ForcedReplyKind::kAttributeChange,
         attributes, change.size.value_or(0));
   } else {
-    const Attributes recorded = context.directory_nodes.record_attributes(
-        request.get_node_id(), attributes, request.get_directory_record_count(), request.get_thread_id());
-    co_await context.walks.wait_for_checks(request.get_node_id());
-    reply_with_attributes(request, recorded);
+    reply_with_attributes(request, co_await context.owners.prepare_setattr_reply(setattr, attributes));
   }
   co_return {};
 }

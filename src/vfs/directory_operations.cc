@@ -62,12 +62,12 @@ Task<Status> handle_opendir(Request& request, InodeId inode_id, FileInfo file) {
   absl::Cleanup remove_open = [&] { context.directory_nodes.add_opens(node_id, -1); };
   Credentials credentials = request.get_credentials();
   Result<InodeReply> reply;
-  uint64_t recall_count = context.page_cache.get_recall_count();
+  uint64_t change_count = context.owners.get_change_count();
   if (auto attributes = request.has_replied()
                             ? std::nullopt
                             : context.walks.take_opened_directory({request.get_thread_id(), node_id})) {
     reply = InodeReply{.attributes = std::move(*attributes)};
-    recall_count = context.owners.get_lookup_recall_count(request.get_thread_id());
+    change_count = context.owners.get_lookup_change_count(request.get_thread_id());
   } else {
     reply = co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kReadAccess});
   }
@@ -76,8 +76,8 @@ Task<Status> handle_opendir(Request& request, InodeId inode_id, FileInfo file) {
       !request.has_replied())
     reply = InodeReply{.attributes = *context.directory_nodes.find_attributes(node_id)};
   RIDGE_CO_TRY(reply);
-  RIDGE_CO_ASSIGN(OwnerWatcher::Watch owner_watch,
-                  co_await context.owners.watch_directory(node_id, reply->attributes, recall_count));
+  OwnerWatcher::Watch owner_watch =
+      co_await context.owners.watch_directory(node_id, reply->attributes, change_count);
   credentials.is_prechecked = true;
   auto& directories = request.get_context().directories;
   file.handle_id = directories.add(std::make_shared<DirectoryHandle>(

@@ -16,6 +16,7 @@ Task<Status> Dispatcher::stop_requests(const std::function<bool()>& is_connected
   if (is_connected() && !co_await with_timeout(kWriteBackTimeout, context_.page_cache.write_back_all_pages()))
     status = Error{ErrorCode::kTimeout, "the write-back of shared mappings timed out, so stores may be lost"};
   context_.requests.cancel_all();
+  co_await context_.owners.close_mailbox();
   co_return status;
 }
 

@@ -1,12 +1,19 @@
 #include "vfs/link_count_tracker.h"
 
-#include "protocol/partitioning.h"
+#include <absl/cleanup/cleanup.h>
+
 #include "runtime/task_group.h"
 
 namespace ridge {
+namespace {
+
+// The first refresh of a mount needs the root's lock, which the caller may hold.
+constexpr Duration kRefreshTimeout = 1s;
+
+}  // namespace
 
 void LinkCountTracker::record_name(const Link& link, const Attributes& attributes) {
-  inode_ids_.insert(hash_name(link.directory_id, link.name), attributes.inode_id);
+  named_files_.insert(hash_name(link.directory_id, link.name), {attributes.inode_id, attributes.link_count});
   if (attributes.link_count > 1) link_counts_.insert(attributes.inode_id, attributes.link_count);
 }
 
@@ -17,15 +24,33 @@ void LinkCountTracker::record_request(pid_t thread_id) {
   removals_by_thread_.erase(thread_id);
 }
 
-std::shared_ptr<LinkCountTracker::Removal> LinkCountTracker::begin_removal(const Link& link,
+std::shared_ptr<LinkCountTracker::Removal> LinkCountTracker::begin_removal(InodeId inode_id,
+                                                                           uint32_t link_count,
                                                                            pid_t thread_id) {
-  const InodeId* inode_id = inode_ids_.find(hash_name(link.directory_id, link.name));
-  const uint32_t* link_count = inode_id == nullptr ? nullptr : link_counts_.find(*inode_id);
-  if (link_count == nullptr) return nullptr;
-  const auto removal = std::make_shared<Removal>(thread_id, *link_count);
-  removals_by_inode_.insert(*inode_id, removal);
+  const auto removal = std::make_shared<Removal>(thread_id, link_count);
+  removals_by_inode_.insert(inode_id, removal);
   removals_by_thread_.insert(thread_id, removal);
   return removal;
+}
+
+Task<Status> LinkCountTracker::run_removal(Link link, pid_t thread_id, Task<Result<RemoveReply>> change) {
+  const NamedFile* named_file = named_files_.find(hash_name(link.directory_id, link.name));
+  const NamedFile file = named_file == nullptr ? NamedFile() : *named_file;
+  std::shared_ptr<Removal> removal;
+  if (const uint32_t* link_count = link_counts_.find(file.inode_id))
+    removal = begin_removal(file.inode_id, *link_count, thread_id);
+  const absl::Cleanup finish_removal = [&] {
+    if (removal != nullptr) removal->answered.set();
+  };
+  RIDGE_CO_ASSIGN(const RemoveReply reply, co_await change);
+  forget_name(link);
+  if (file.link_count != 1 || file.inode_id == reply.unnamed_inode_id) co_return {};
+  const Result<InodeReply> inode = co_await names_.get_inode({.is_prechecked = true}, file.inode_id);
+  if (!inode || inode->attributes.link_count == 0) co_return {};
+  if (removal == nullptr) removal = begin_removal(file.inode_id, 0, thread_id);
+  removal->link_count = UINT32_MAX;
+  co_await with_timeout(kRefreshTimeout, refresher_.refresh_inode(file.inode_id));
+  co_return {};
 }
 
 std::shared_ptr<LinkCountTracker::Removal> LinkCountTracker::find_removal(

@@ -125,8 +125,7 @@ struct MountContext {
   DirectoryNodes directory_nodes;
   DirectoryRefresher directory_refresher{directory_nodes, monitored_cache, inspector};
   WalkTracker walks{client, inspector, directory_nodes};
-  OwnerWatcher owners{client.get_namespace(), page_cache,          refresher,
-                      directory_nodes,        directory_refresher, walks};
+  OwnerWatcher owners{client, inspector, refresher, directory_nodes, directory_refresher, walks};
   KernelLeases kernel_leases{client.get_namespace(), kernel_cache, inspector, directory_nodes};
   PermissionCheckDetector permission_checks{inspector};
   PathRenewer path_renewer{client.get_namespace(), inspector};
@@ -164,7 +163,7 @@ struct MountContext {
   RenameRaceDetector rename_races{client.get_namespace(), inspector, kernel_leases};
   RenameCycleDetector rename_cycles{client.get_namespace(), directory_nodes, monitored_cache, inspector,
                                     kernel_leases,          rename_races};
-  LinkCountTracker link_counts{inspector};
+  LinkCountTracker link_counts{client.get_namespace(), inspector, refresher};
   // The target of a symbolic link never changes.
   BoundedCache<InodeId, std::string> symlink_targets;
   SpecialInodeTable special_inodes;

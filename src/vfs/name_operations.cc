@@ -271,6 +271,7 @@ Task<Status> handle_lookup(Request& request, Link link) {
   if (plan.is_absent) co_return make_not_found_error(link.name);
   if (plan.file_id) {
     context.directory_nodes.remove_link({request.get_node_id(), link.name});
+    context.link_counts.forget_name(link);
     Attributes attributes = context.page_cache.prepare_placeholder_reply(*plan.file_id);
     // The kernel refuses to remove a name whose owner is not mapped in the mount's user namespace.
     attributes.user_id = request.get_user_id();
@@ -399,9 +400,10 @@ Task<Status> handle_unlink(Request& request, Link link) {
   request.begin_name_change(link);
   const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
   RIDGE_CO_TRY(request.apply_walk_assumptions());
-  const auto removal = request.get_context().link_counts.track_removal(link, request.get_thread_id());
-  RIDGE_CO_TRY(co_await request.get_namespace().unlink(request.get_credentials(), link.directory_id,
-                                                       std::move(link.name)));
+  auto change =
+      request.get_namespace().remove_entry({{request.get_credentials()}, link.directory_id, link.name});
+  RIDGE_CO_TRY(co_await request.get_context().link_counts.run_removal(
+      std::move(link), request.get_thread_id(), std::move(change)));
   request.get_context().walks.record_unlinked_file(request.get_thread_id());
   request.reply(&KernelChannel::send_status, 0);
   co_return {};
@@ -425,10 +427,16 @@ Task<Status> handle_rename(Request& request, Link source, Link destination, Node
   }
   request.begin_name_change(source);
   request.begin_name_change(destination, new_parent_id);
-  const auto removal = request.get_context().link_counts.track_removal(destination, request.get_thread_id());
-  RIDGE_CO_TRY(
-      co_await request.get_namespace().rename(request.get_credentials(), source, destination,
-                                              flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace));
+  auto change =
+      request.get_namespace().rename_entry({{request.get_credentials()},
+                                            source.directory_id,
+                                            source.name,
+                                            destination.directory_id,
+                                            destination.name,
+                                            flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace});
+  RIDGE_CO_TRY(co_await request.get_context().link_counts.run_removal(destination, request.get_thread_id(),
+                                                                      std::move(change)));
+  request.get_context().link_counts.forget_name(source);
   request.get_context().kernel_leases.record_rename(request.get_thread_id(), source,
                                                     destination.directory_id);
   if (request.reply(&KernelChannel::send_status, 0)) {

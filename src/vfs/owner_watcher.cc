@@ -1,74 +1,76 @@
 #include "vfs/owner_watcher.h"
 
-#include <absl/cleanup/cleanup.h>
+#include "base/simulation_hooks.h"
 
 namespace ridge {
 
-OwnerWatcher::OwnerWatcher(NamespaceClient& names, PageCache& page_cache, InodeRefresher& refresher,
-                           DirectoryNodes& nodes, DirectoryRefresher& directory_refresher, WalkTracker& walks)
-    : names_(names),
-      page_cache_(page_cache),
-      refresher_(refresher),
-      nodes_(nodes),
-      directory_refresher_(directory_refresher),
-      walks_(walks) {
-  page_cache_.set_refresh_handler(std::bind_front(&OwnerWatcher::refresh_owner, this));
+uint64_t OwnerWatcher::get_lookup_change_count(pid_t thread_id) const {
+  const uint64_t* change_count = change_counts_.find(thread_id);
+  return change_count == nullptr ? 0 : *change_count;
 }
 
-uint64_t OwnerWatcher::get_lookup_recall_count(pid_t thread_id) const {
-  const uint64_t* recall_count = recall_counts_.find(thread_id);
-  return recall_count == nullptr ? 0 : *recall_count;
-}
-
-Task<Result<OwnerWatcher::Watch>> OwnerWatcher::add_watch(NodeId node_id, Attributes attributes,
-                                                          uint64_t recall_count) {
-  const InodeId inode_id = attributes.inode_id;
+Task<OwnerWatcher::Watch> OwnerWatcher::add_watch(NodeId node_id, InodeId inode_id) {
+  co_await watches_.open_mailbox();
+  watches_.add_watch(inode_id);
   const std::pair key(inode_id, node_id);
   watched_nodes_.insert(key);
-  absl::Cleanup remove_node = [&] { watched_nodes_.erase(watched_nodes_.find(key)); };
-  RIDGE_CO_ASSIGN(const bool has_changed,
-                  co_await page_cache_.get_content_leases().add_file(attributes, recall_count));
-  std::move(remove_node).Cancel();
-  Watch watch(this, [key](OwnerWatcher* watcher) {
-    watcher->page_cache_.get_content_leases().remove_file(key.first);
+  co_return Watch(this, [key](OwnerWatcher* watcher) {
+    watcher->watches_.remove_watch(key.first);
     watcher->watched_nodes_.erase(watcher->watched_nodes_.find(key));
   });
-  const Attributes* recorded = nodes_.find_attributes(node_id);
-  if (recorded != nullptr && (has_changed || get_permissions(*recorded) != get_permissions(attributes)))
-    co_await refresh_directory(inode_id, node_id);
-  co_return watch;
 }
 
-Task<Result<OwnerWatcher::Watch>> OwnerWatcher::watch_directory(NodeId node_id, Attributes attributes,
-                                                                uint64_t recall_count) {
-  Result<Watch> watch = co_await add_watch(node_id, std::move(attributes), recall_count);
-  // A directory that was removed keeps its owner.
-  if (watch.has_error_code(ErrorCode::kStaleHandle)) co_return Watch();
+Task<OwnerWatcher::Watch> OwnerWatcher::watch_directory(NodeId node_id, Attributes attributes,
+                                                        uint64_t change_count) {
+  Watch watch = co_await add_watch(node_id, attributes.inode_id);
+  const Attributes* recorded = nodes_.find_attributes(node_id);
+  if (recorded != nullptr &&
+      (change_count != get_change_count() || get_permissions(*recorded) != get_permissions(attributes) ||
+       nodes_.find_pending_change(node_id)))
+    co_await refresh_directory(attributes.inode_id, node_id);
   co_return watch;
 }
 
 Task<OwnerWatcher::Watch> OwnerWatcher::watch_special_file(Attributes attributes) {
-  if (attributes.type == FileType::kRegular || attributes.type == FileType::kSymlink ||
-      attributes.type == FileType::kSocket)
-    co_return Watch();
-  const NodeId node_id = to_integer(attributes.inode_id);
-  Result<Watch> watch = co_await add_watch(node_id, std::move(attributes), page_cache_.get_recall_count());
-  co_return watch ? std::move(*watch) : Watch();
+  if (!needs_owner_watch(attributes.type)) co_return Watch();
+  co_return co_await add_watch(to_integer(attributes.inode_id), attributes.inode_id);
 }
 
-Task<bool> OwnerWatcher::refresh_owner(InodeId inode_id) {
+Task<Attributes> OwnerWatcher::prepare_setattr_reply(Setattr setattr, Attributes attributes) {
+  const InodeId inode_id = attributes.inode_id;
+  if (attributes.type != FileType::kDirectory) setattr_thread_ids_.insert(inode_id, setattr.thread_id);
+  while (true) {
+    const Attributes recorded =
+        nodes_.record_attributes(setattr.node_id, attributes, setattr.record_count, setattr.thread_id);
+    co_await walks_.wait_for_checks(setattr.node_id);
+    // Of two sets of permissions, the one that was recorded later can be the older.
+    const bool is_current = setattr.change_count == get_change_count() &&
+                            get_permissions(recorded) == get_permissions(attributes);
+    if (is_current || RIDGE_IS_BUG_PLANTED("setattr-restores-old-owner")) co_return recorded;
+    setattr.record_count = nodes_.get_record_count();
+    setattr.change_count = get_change_count();
+    const Result<InodeReply> reply = co_await names_.get_inode({.is_prechecked = true}, inode_id);
+    if (!reply) co_return recorded;
+    attributes = reply->attributes;
+  }
+}
+
+Task<> OwnerWatcher::refresh_owner(InodeId inode_id) {
   std::vector<NodeId> node_ids;
   for (auto entry = watched_nodes_.lower_bound({inode_id, 0});
        entry != watched_nodes_.end() && entry->first == inode_id; entry = watched_nodes_.upper_bound(*entry))
     node_ids.push_back(entry->second);
   for (const NodeId node_id : node_ids) {
-    if (InodeId{node_id} == inode_id && inode_id != kRootInode) {
-      co_await refresher_.refresh_inode(inode_id);
-    } else {
-      co_await refresh_directory(inode_id, node_id);
-    }
+    const bool is_special = InodeId{node_id} == inode_id && inode_id != kRootInode;
+    auto refresh = is_special ? refresh_special_file(inode_id) : refresh_directory(inode_id, node_id);
+    co_await refresh;
   }
-  co_return !node_ids.empty();
+}
+
+Task<> OwnerWatcher::refresh_special_file(InodeId inode_id) {
+  if (const pid_t* thread_id = setattr_thread_ids_.find(inode_id))
+    co_await inspector_.wait_for_preempted_threads({*thread_id});
+  co_await refresher_.refresh_inode(inode_id);
 }
 
 Task<> OwnerWatcher::refresh_directory(InodeId inode_id, NodeId node_id) {

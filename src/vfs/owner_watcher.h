@@ -4,49 +4,71 @@
 
 #include <memory>
 
+#include "client/namespace/owner_watches.h"
 #include "vfs/directory_refresher.h"
-#include "vfs/page_cache.h"
+#include "vfs/inode_refresher.h"
 #include "vfs/walk_tracker.h"
 
 namespace ridge {
 
 // fchmod(2), fchown(2) and futimens(3) check the kernel's cached owner without a request. This class keeps
 // it current for directories, FIFOs and devices, as a content lease does for a regular file
-// (journal/bugs/stale-kernel-permissions.md). The shard records no open of them, and recalls all of its
-// holders instead.
+// (journal/635-owner-watches.md).
 class OwnerWatcher {
  public:
   // The owner is watched until it is destroyed.
   using Watch = std::shared_ptr<void>;
 
-  OwnerWatcher(NamespaceClient& names, PageCache& page_cache, InodeRefresher& refresher,
-               DirectoryNodes& nodes, DirectoryRefresher& directory_refresher, WalkTracker& walks);
-  ~OwnerWatcher() { page_cache_.set_refresh_handler(nullptr); }
+  OwnerWatcher(Client& client, CallerInspector& inspector, InodeRefresher& refresher, DirectoryNodes& nodes,
+               DirectoryRefresher& directory_refresher, WalkTracker& walks)
+      : names_(client.get_namespace()),
+        inspector_(inspector),
+        refresher_(refresher),
+        nodes_(nodes),
+        directory_refresher_(directory_refresher),
+        walks_(walks),
+        watches_(client.get_shard_caller(), names_, std::bind_front(&OwnerWatcher::refresh_owner, this)) {}
 
+  // Read it before a shard is asked for attributes.
+  uint64_t get_change_count() const { return watches_.get_change_count(); }
   // Call it before a lookup asks a shard.
-  void record_lookup(pid_t thread_id) { recall_counts_.insert(thread_id, page_cache_.get_recall_count()); }
-  // Returns PageCache::get_recall_count() from before the thread's last lookup.
-  uint64_t get_lookup_recall_count(pid_t thread_id) const;
-  // `attributes` were requested after `recall_count` was read.
-  Task<Result<Watch>> watch_directory(NodeId node_id, Attributes attributes, uint64_t recall_count);
+  void record_lookup(pid_t thread_id) { change_counts_.insert(thread_id, get_change_count()); }
+  // Returns get_change_count() from before the thread's last lookup.
+  uint64_t get_lookup_change_count(pid_t thread_id) const;
+  // `attributes` were requested after `change_count` was read.
+  Task<Watch> watch_directory(NodeId node_id, Attributes attributes, uint64_t change_count);
   // The kernel opens a FIFO or device without a request, but after a getattr. So call it before the reply
-  // that names one. Returns null for another type, and in an outage.
+  // that names one. Returns null for another type.
   Task<Watch> watch_special_file(Attributes attributes);
+  Task<> close_mailbox() { return watches_.close_mailbox(); }
+
+  // A setattr of an inode that is no regular file. The counts are from before its request to the shard.
+  struct Setattr {
+    NodeId node_id = 0;
+    pid_t thread_id = 0;
+    uint64_t record_count = 0;  // Of DirectoryNodes.
+    uint64_t change_count = 0;
+  };
+  // The kernel applies the reply to a setattr even if it has newer attributes. Returns the attributes for
+  // that reply, which must follow without a suspension.
+  Task<Attributes> prepare_setattr_reply(Setattr setattr, Attributes attributes);
 
  private:
-  Task<Result<Watch>> add_watch(NodeId node_id, Attributes attributes, uint64_t recall_count);
-  // Returns false if the inode is not watched.
-  Task<bool> refresh_owner(InodeId inode_id);
+  Task<Watch> add_watch(NodeId node_id, InodeId inode_id);
+  Task<> refresh_owner(InodeId inode_id);
+  Task<> refresh_special_file(InodeId inode_id);
   Task<> refresh_directory(InodeId inode_id, NodeId node_id);
 
   NamespaceClient& names_;
-  PageCache& page_cache_;
+  CallerInspector& inspector_;
   InodeRefresher& refresher_;
   DirectoryNodes& nodes_;
   DirectoryRefresher& directory_refresher_;
   WalkTracker& walks_;
   absl::btree_multiset<std::pair<InodeId, NodeId>> watched_nodes_;
-  BoundedCache<pid_t, uint64_t> recall_counts_;
+  BoundedCache<pid_t, uint64_t> change_counts_;
+  BoundedCache<InodeId, pid_t> setattr_thread_ids_;  // Of each special file's last setattr.
+  OwnerWatches watches_;
 };
 
 }  // namespace ridge

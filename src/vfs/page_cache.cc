@@ -317,7 +317,6 @@ Task<> PageCache::prepare_forced_size_reply(InodeId inode_id, uint64_t size) {
 
 Task<> PageCache::refresh_size(InodeId inode_id) {
   const std::shared_ptr<CachedPages> file = find_file(inode_id);
-  if (!file && refresh_handler_ && co_await refresh_handler_(inode_id)) co_return;
   if (!file || !file->has_writer) co_return co_await update_kernel_size(inode_id);
   if (file->refresh_count++ == 0) file->min_recent_size = UINT64_MAX;
   const absl::Cleanup finish_refresh = [&] { --file->refresh_count; };

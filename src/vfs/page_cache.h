@@ -40,11 +40,6 @@ class PageCache final : private ExternalCache {
   const absl::btree_set<InodeId>& get_mapped_inode_ids() const { return mapped_inode_ids_; }
 
   ForcedSizeTracker& get_forced_sizes() { return forced_sizes_; }
-  ContentLeases& get_content_leases() { return leases_; }
-  // `handler` gets the recalls of the inodes that are no open files. It returns false for an unknown one.
-  void set_refresh_handler(std::function<Task<bool>(InodeId)> handler) {
-    refresh_handler_ = std::move(handler);
-  }
   RangeLeases& get_range_leases() { return leases_.get_range_leases(); }
 
   // False if an open must drop the file's pages, because they may be from before its lease.
@@ -171,7 +166,6 @@ class PageCache final : private ExternalCache {
   size_t open_file_count_ = 0;
   absl::btree_set<InodeId> mapped_inode_ids_;
   ForcedSizeTracker forced_sizes_{refresher_, inspector_};
-  std::function<Task<bool>(InodeId)> refresh_handler_;
   ContentLeases leases_;
   TaskGroup tasks_;
 };

@@ -28,25 +28,33 @@ class RenameCycleDetector {
         kernel_leases_(kernel_leases),
         rename_races_(rename_races) {}
 
+  // Call it when a name in the directory gets a timeout in the kernel.
+  void record_leased_name(NodeId parent_id);
   // Call it when a lookup arrives. It asks a shard only if the kernel may find a cycle.
   Task<Status> check_lookup(pid_t thread_id, NodeLink link);
   // Call it for each getattr, before anything is read from DirectoryNodes.
   Task<> prepare_getattr(pid_t thread_id);
 
  private:
+  // What the kernel may have found without a lookup, as the source of the rename.
+  enum class LeasedSource : uint8_t { kNone, kAncestor, kEntryOfNode };
   // The kernel has `node_id` below `ancestor_id`.
   struct Nesting {
     NodeId node_id = 0;
     NodeId ancestor_id = 0;
-    bool is_looked_up = false;  // Otherwise the ancestor only has a leased name, and may not be the source.
+    LeasedSource leased_source = LeasedSource::kNone;
+    std::optional<std::string> path;  // The real one of the node, relative to the root.
   };
   struct Correction {
     NodeLink refused_link;
-    Nesting nesting;
-    std::optional<std::string> path;  // Of the node, relative to the root.
+    std::vector<Nesting> nestings;
   };
 
-  std::optional<Nesting> find_nesting(const NodeLink* source, const NodeLink& target);
+  // Omits those that leases confirm.
+  std::vector<Nesting> list_nestings(const NodeLink* source, const NodeLink& target);
+  // For a node that the kernel could not move. It finds no cycle if the lookup of the ancestor returns a new
+  // node.
+  Task<> retire_ancestor(pid_t thread_id, Nesting nesting);
   // Returns true if leases show that no directory between the two nodes has moved.
   bool is_leased(const Nesting& nesting);
   // Returns true if the shards show that the cycle may not exist, and false also if one does not answer.
@@ -61,6 +69,9 @@ class RenameCycleDetector {
   BoundedCache<pid_t, NodeLink> last_links_;  // Of each thread's last lookup since its last getattr.
   BoundedCache<pid_t, Correction> pending_corrections_;
   BoundedCache<pid_t, Correction> last_corrections_;
+  // The directories with recently leased names, and the last number of KernelNames for each.
+  absl::btree_map<NodeId, uint64_t> leased_name_numbers_;
+  uint64_t min_name_number_ = 0;  // Of `leased_name_numbers_`.
 };
 
 }  // namespace ridge

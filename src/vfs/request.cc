@@ -139,8 +139,10 @@ bool Request::lease_name(const Attributes* attributes) {
 
 bool Request::reply_with_entry(EntryReply entry) {
   entry.is_name_leased = lease_name(&entry.attributes);
-  if (entry.is_name_leased)
+  if (entry.is_name_leased) {
     context_.rename_races.record_leased_name(entry.attributes.inode_id, leased_lookup_->first);
+    context_.rename_cycles.record_leased_name(node_id_);
+  }
   return reply(&KernelChannel::send_entry, entry);
 }
 

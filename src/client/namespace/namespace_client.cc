@@ -35,6 +35,7 @@ std::optional<InodeReply> NamespaceClient::open_leased_inode(const Credentials& 
 void NamespaceClient::request_leases(OpenOptions& open) const {
   open.should_lease = leases_.is_enabled() && (is_read_only(open) || open.is_optional);
   open.has_kernel_cache = leases_.has_kernel_cache();
+  open.should_watch_owner = should_watch_owners_;
 }
 
 ShardCaller::PendingOpen NamespaceClient::begin_open(ShardId shard_id, const OpenOptions& open) {
@@ -224,29 +225,35 @@ Task<Result<InodeReply>> NamespaceClient::link(Credentials credentials, InodeId 
   co_return co_await mutate_name(request);
 }
 
-Task<Status> NamespaceClient::remove(RemoveRequest request) {
+Task<Result<RemoveReply>> NamespaceClient::remove_entry(RemoveRequest request) {
   co_await caller_.get_connection().get_rate_limiter().admit_own_call();
-  RIDGE_CO_TRY(co_await mutate_name(request));
+  RIDGE_CO_ASSIGN(const RemoveReply reply, co_await mutate_name(request));
   caller_.expedite_close_reports();
-  co_return {};
+  co_return reply;
 }
 
 Task<Status> NamespaceClient::unlink(Credentials credentials, InodeId directory_id, std::string name) {
-  return remove({{std::move(credentials)}, directory_id, std::move(name), false});
+  RIDGE_CO_TRY(co_await remove_entry({{std::move(credentials)}, directory_id, std::move(name), false}));
+  co_return {};
 }
 
 Task<Status> NamespaceClient::remove_directory(Credentials credentials, InodeId directory_id,
                                                std::string name) {
-  return remove({{std::move(credentials)}, directory_id, std::move(name), true});
+  RIDGE_CO_TRY(co_await remove_entry({{std::move(credentials)}, directory_id, std::move(name), true}));
+  co_return {};
 }
 
 Task<Status> NamespaceClient::rename(Credentials credentials, Link source, Link destination,
                                      RenameMode mode) {
-  co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   RenameRequest request{{std::move(credentials)}, source.directory_id,         std::move(source.name),
                         destination.directory_id, std::move(destination.name), mode};
-  RIDGE_CO_TRY(co_await mutate_name(request));
+  RIDGE_CO_TRY(co_await rename_entry(std::move(request)));
   co_return {};
+}
+
+Task<Result<RemoveReply>> NamespaceClient::rename_entry(RenameRequest request) {
+  co_await caller_.get_connection().get_rate_limiter().admit_own_call();
+  co_return co_await mutate_name(request);
 }
 
 Task<Result<DirectoryPage>> NamespaceClient::read_directory_page(ReadDirectoryRequest request) {

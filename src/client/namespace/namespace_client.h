@@ -28,6 +28,8 @@ class NamespaceClient {
   // Disabled at first.
   LeaseCache& get_leases() { return leases_; }
   DirectoryCache& get_directories() { return directories_; }
+  // From then on each read has OpenOptions::should_watch_owner.
+  void enable_owner_watches() { should_watch_owners_ = true; }
 
   // One round trip for a file that was created in its directory, and two for a directory.
   Task<Result<InodeReply>> lookup(Credentials credentials, InodeId directory_id, std::string name,
@@ -66,6 +68,9 @@ class NamespaceClient {
   Task<Status> remove_directory(Credentials credentials, InodeId directory_id, std::string name);
   Task<Status> rename(Credentials credentials, Link source, Link destination,
                       RenameMode mode = RenameMode::kReplace);
+  // The same three with the shard's reply. Set `request.header.credentials`.
+  Task<Result<RemoveReply>> remove_entry(RemoveRequest request);
+  Task<Result<RemoveReply>> rename_entry(RenameRequest request);
 
   // Returns the entries from `cursor` on, in no meaningful order. Only the last page can be empty. With
   // `should_include_attributes` every entry has them, and an entry that is removed meanwhile is omitted.
@@ -110,7 +115,6 @@ class NamespaceClient {
 
   template <typename Request>
   Task<Result<typename Request::Reply>> mutate_name(Request& request);
-  Task<Status> remove(RemoveRequest request);
   Task<Result<InodeReply>> open_remote_file(const CreateRequest& request, const Attributes& entry);
   Task<Result<DirectoryPage>> read_directory_page(ReadDirectoryRequest request);
   Task<Status> fill_attributes(const Credentials& credentials, InodeId directory_id, DirectoryPage& page);
@@ -134,6 +138,7 @@ class NamespaceClient {
   LeaseCache leases_{caller_};
   DeferredCreates& deferred_creates_ = leases_.get_deferred_creates();
   MountIdentity mount_;
+  bool should_watch_owners_ = false;
   bool confirms_locks_ = true;
   absl::btree_set<ShardId> confirming_shard_ids_;  // Each has a task in `lock_confirmations_`.
   TaskGroup lock_confirmations_;

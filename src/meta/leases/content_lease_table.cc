@@ -120,16 +120,9 @@ void ContentLeaseTable::recall_leases(InodeId inode_id, ContentChange change, co
 
 bool ContentLeaseTable::send_round(InodeId inode_id, const RecallRound& round) {
   std::vector<SessionId> session_ids;
-  if (round.change == ContentChange::kUnlistedOwner) {
-    for (const std::shared_ptr<LeaseHolder>& holder : holders_.list_all_holders()) {
-      if (holder->has_content_leases && holder->session_id != round.writer_id)
-        session_ids.push_back(holder->session_id);
-    }
-  } else {
-    std::ranges::remove_copy(
-        (round.change == ContentChange::kBytes ? page_leases_ : opens_).list_sessions(inode_id),
-        std::back_inserter(session_ids), round.writer_id);
-  }
+  std::ranges::remove_copy(
+      (round.change == ContentChange::kBytes ? page_leases_ : opens_).list_sessions(inode_id),
+      std::back_inserter(session_ids), round.writer_id);
   for (const SessionId session_id : session_ids) {
     remove_page_lease(inode_id, session_id);
     send_recalls(session_id, inode_id);

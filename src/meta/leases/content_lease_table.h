@@ -11,9 +11,8 @@
 namespace ridge {
 
 enum class ContentChange : uint8_t {
-  kBytes,          // The size, mode and owner stay.
-  kAttributes,     // One of those may change too.
-  kUnlistedOwner,  // The owner of a directory, FIFO or device, whose opens are not in the OpenTable.
+  kBytes,       // The size, mode and owner stay.
+  kAttributes,  // One of those may change too.
 };
 
 // The leases on what mounts' kernels cache of open files (specs/contents.pml).

@@ -83,8 +83,6 @@ class HolderTable {
            std::views::values;
   }
 
-  auto list_all_holders() const { return holders_ | std::views::values; }
-
   // Returns null if the session is closed or the table is full.
   std::shared_ptr<LeaseHolder> get_or_add_holder(HolderKey key, bool is_user_key);
   // It ignores the limits.

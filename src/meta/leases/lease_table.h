@@ -2,6 +2,7 @@
 
 #include "meta/leases/content_lease_table.h"
 #include "meta/leases/metadata_lease_table.h"
+#include "meta/leases/owner_watch_table.h"
 #include "meta/leases/range_lease_table.h"
 
 namespace ridge {
@@ -80,6 +81,7 @@ class LeaseTable {
   ContentLeaseTable& get_contents() { return contents_; }
   DelegationTable& get_delegations() { return delegations_; }
   RangeLeaseTable& get_ranges() { return ranges_; }
+  OwnerWatchTable& get_owner_watches() { return owner_watches_; }
 
  private:
   Task<> run_maintenance();
@@ -95,6 +97,7 @@ class LeaseTable {
   ContentLeaseTable contents_;
   MetadataLeaseTable metadata_;
   RangeLeaseTable ranges_;
+  OwnerWatchTable owner_watches_;
   TaskGroup tasks_;
 };
 

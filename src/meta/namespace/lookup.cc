@@ -46,6 +46,8 @@ std::optional<LeaseGrant> lease_inode(Shard& shard, RequestContext& context, con
 Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, RequestContext& context,
                                  InodeId inode_id, OpenOptions open, uint64_t last_lock_sequence) {
   RIDGE_ASSIGN(const Inode inode, load_unlocked_inode(services.shard, context.transaction, inode_id));
+  if ((open.should_watch_owner || open.has_kernel_cache) && needs_owner_watch(inode.type))
+    services.shard.get_leases().get_owner_watches().add_watch(inode_id, context.session_id);
   if (open.is_optional &&
       (inode.type != FileType::kRegular || !check_access(context.caller, inode, open.access)))
     open = {.should_lease = open.should_lease, .has_kernel_cache = open.has_kernel_cache};

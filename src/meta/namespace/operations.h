@@ -21,10 +21,10 @@ Task<Result<InodeReply>> handle_set_attributes(Namespace& services, const Identi
                                                SetAttributesRequest request);
 Task<Result<InodeReply>> handle_create(Namespace& services, const Identity& identity, CreateRequest& request,
                                        ReplyBarrier& barrier);
-Task<Result<EmptyReply>> handle_remove(Namespace& services, const Identity& identity, RemoveRequest& request,
-                                       ReplyBarrier& barrier);
+Task<Result<RemoveReply>> handle_remove(Namespace& services, const Identity& identity, RemoveRequest& request,
+                                        ReplyBarrier& barrier);
 Task<Result<InodeReply>> handle_link(Namespace& services, const Identity& identity, LinkRequest request);
-Task<Result<EmptyReply>> handle_rename(Namespace& services, const Identity& identity, RenameRequest request);
+Task<Result<RemoveReply>> handle_rename(Namespace& services, const Identity& identity, RenameRequest request);
 Task<Result<DirectoryPage>> handle_read_directory(Namespace& services, const Identity& identity,
                                                   ReadDirectoryRequest request);
 Task<Result<GetXattrReply>> handle_get_xattr(Namespace& services, const Identity& identity,
@@ -42,6 +42,8 @@ Task<Result<EmptyReply>> handle_relink_inode(Namespace& services, const Identity
 Result<Inode> load_unlocked_inode(Shard& shard, Transaction& transaction, InodeId inode_id);
 
 Task<Status> plan_remove(Namespace& services, Plan& plan, const RemoveRequest& request);
+// Call it in the transaction that decides `plan`, before its changes.
+RemoveReply make_remove_reply(Namespace& services, Transaction& transaction, const Plan& plan);
 
 // The caller holds the move lock exclusively, so the ancestors of `new_parent_id` cannot change.
 Task<Status> check_no_cycle(Namespace& services, Plan& plan, InodeId moved_id, InodeId new_parent_id);

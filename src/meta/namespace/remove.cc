@@ -16,14 +16,30 @@ Task<Status> plan_remove(Namespace& services, Plan& plan, const RemoveRequest& r
   co_return co_await plan_unlinking(services, plan, link, inspection);
 }
 
-Task<Result<EmptyReply>> handle_remove(Namespace& services, const Identity& identity, RemoveRequest& request,
-                                       ReplyBarrier& barrier) {
+RemoveReply make_remove_reply(Namespace& services, Transaction& transaction, const Plan& plan) {
+  const auto changes = plan.changes.find(services.shard.get_id());
+  if (changes == plan.changes.end()) return {};
+  for (const LinkChange& change : changes->second.link_changes) {
+    if (change.added_link) continue;
+    const Result<Inode> inode = services.shard.get_inodes().load(transaction, change.inode_id);
+    if (inode && inode->links.size() == 1) return {inode->id};
+  }
+  return {};
+}
+
+Task<Result<RemoveReply>> handle_remove(Namespace& services, const Identity& identity, RemoveRequest& request,
+                                        ReplyBarrier& barrier) {
   if (services.entry_repairer.is_scan_pending())
     RIDGE_CO_TRY(co_await services.entry_repairer.repair_name({request.directory_id, request.name}));
-  co_return co_await run_planned<EmptyReply>(
+  const Plan* last_plan = nullptr;
+  co_return co_await run_planned<RemoveReply>(
       services.coordinator, identity, request.header, request.directory_id,
-      [&](Plan& plan) { return plan_remove(services, plan, request); },
-      [](RequestContext&) { return EmptyReply{}; }, &barrier);
+      [&](Plan& plan) {
+        last_plan = &plan;
+        return plan_remove(services, plan, request);
+      },
+      [&](RequestContext& context) { return make_remove_reply(services, context.transaction, *last_plan); },
+      &barrier);
 }
 
 }  // namespace ridge

@@ -83,17 +83,23 @@ Task<Status> check_no_cycle(Namespace& services, Plan& plan, InodeId moved_id, I
   co_return {};
 }
 
-Task<Result<EmptyReply>> handle_rename(Namespace& services, const Identity& identity, RenameRequest request) {
+Task<Result<RemoveReply>> handle_rename(Namespace& services, const Identity& identity,
+                                        RenameRequest request) {
   if (services.entry_repairer.is_scan_pending())
     RIDGE_CO_TRY(co_await services.entry_repairer.repair_name({request.directory_id, request.name}));
   bool changes_quota_trees = false;
-  RIDGE_CO_TRY(co_await run_planned<EmptyReply>(
+  const Plan* last_plan = nullptr;
+  const Result<RemoveReply> reply = co_await run_planned<RemoveReply>(
       services.coordinator, identity, request.header, request.directory_id,
-      [&](Plan& plan) { return plan_rename(services, plan, request, changes_quota_trees); },
-      [](RequestContext&) { return EmptyReply{}; }));
+      [&](Plan& plan) {
+        last_plan = &plan;
+        return plan_rename(services, plan, request, changes_quota_trees);
+      },
+      [&](RequestContext& context) { return make_remove_reply(services, context.transaction, *last_plan); });
   // kQuotaShard publishes the table too, so a timeout only delays the enforcement.
-  if (changes_quota_trees) co_await with_timeout(kQuotaPublicationTimeout, services.quotas.publish_table());
-  co_return EmptyReply{};
+  if (reply && changes_quota_trees)
+    co_await with_timeout(kQuotaPublicationTimeout, services.quotas.publish_table());
+  co_return reply;
 }
 
 }  // namespace ridge

@@ -94,12 +94,6 @@ Result<InodeReply> store_changed_inode(Namespace& services, RequestContext& cont
   // A mount's kernel checks permissions against its cached mode and owner of an open file.
   if (inode.type == FileType::kRegular && request.change.changes_permissions())
     services.shard.get_leases().recall_content_leases(inode.id, ContentChange::kAttributes);
-  if ((request.change.user_id || request.change.group_id) && inode.type != FileType::kRegular &&
-      inode.type != FileType::kSymlink && inode.type != FileType::kSocket) {
-    RIDGE_ASSIGN(const Inode old_inode, services.shard.get_inodes().load(context.transaction, inode.id));
-    if (old_inode.user_id != inode.user_id || old_inode.group_id != inode.group_id)
-      services.shard.get_leases().recall_content_leases(inode.id, ContentChange::kUnlistedOwner);
-  }
   services.shard.get_inodes().store(context.transaction, inode);
   return open_inode(services, context, inode, request.open);
 }
@@ -161,17 +155,26 @@ Task<Result<InodeReply>> handle_set_attributes(Namespace& services, const Identi
   request.open.chunk_limit = 0;  // The reply is stored.
   const AuditScope audit_scope(services.shard, identity, request);
   bool needs_plan = false;
+  // A stored result does not say whether the owner has changed.
+  bool may_change_owner = request.change.user_id || request.change.group_id;
   const uint64_t last_lock_sequence = services.shard.get_intent_locks().get_last_lock_sequence();
   const auto set_attributes = [&](RequestContext& context) -> Result<InodeReply> {
     RIDGE_ASSIGN(Inode inode, load_changed_inode(services, context, request));
     RIDGE_TRY(check_directory_attributes(services.shard, inode, last_lock_sequence));
     needs_plan = affects_other_partitions(request.change, inode);
     if (needs_plan) return Error{ErrorCode::kBusy, {}};
+    if (may_change_owner) {
+      RIDGE_ASSIGN(const Inode old_inode, services.shard.get_inodes().load(context.transaction, inode.id));
+      may_change_owner = old_inode.user_id != inode.user_id || old_inode.group_id != inode.group_id;
+    }
     return store_changed_inode(services, context, request, inode);
   };
   Result<InodeReply> reply = co_await services.shard.run_mutation<InodeReply>(
       identity, request.header, request.inode_id, set_attributes);
   if (needs_plan) reply = co_await update_partitioned_directory(services, identity, request);
+  if (reply && may_change_owner && needs_owner_watch(reply->attributes.type))
+    co_await services.shard.get_leases().get_owner_watches().announce_change(request.inode_id,
+                                                                             request.header.session_id);
   co_return reply;
 }
 

@@ -1,8 +1,10 @@
 """Calls that the kernel would refuse by its cached state, without a request."""
 
+import contextlib
 import errno
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -76,6 +78,35 @@ def test_entry_of_a_working_directory_replaces_its_former_parent(roots):
     assert os.listdir(other_root / "parent") == ["entry"]
 
 
+@pytest.mark.parametrize("is_source_ancestor", [False, True])
+@pytest.mark.parametrize("has_two_nodes", [False, True])
+def test_rename_of_a_leased_name_follows_a_move(start_cluster, is_source_ancestor, has_two_nodes):
+    cluster = start_cluster(storage_count=1)
+    root, other_root = cluster.mount("-o", "leases"), cluster.mount()
+    names = [str(index) for index in range(5)]
+    with contextlib.ExitStack() as stack:
+        children = []
+        for name in names:
+            (other_root / name / "parent/child/source").mkdir(parents=True)
+            children.append(stack.enter_context(open_descriptor(root / name / "parent/child", os.O_RDONLY)))
+            (other_root / name / "parent/child").rename(other_root / name / "child")
+            if has_two_nodes:
+                # This call is not repeated after ESTALE, so its lookups move no node.
+                os.mkdir(root / name / "child/sibling")
+                stack.enter_context(open_descriptor(root / name / "child/sibling", os.O_RDONLY))
+        executor = stack.enter_context(ThreadPoolExecutor(1))
+        for name, child in zip(names, children):
+            source, target = ((root / name / "parent", "moved") if is_source_ancestor else
+                              ("source", root / name / "parent"))
+            # No name is leased for 2 s after a change or a correction.
+            deadline = time.monotonic() + (2.5 if name == names[0] else 0.05)
+            while time.monotonic() < deadline:
+                os.stat(source, dir_fd=child)
+            # That thread has not looked up the source.
+            executor.submit(os.rename, source, target, src_dir_fd=child, dst_dir_fd=child).result()
+            assert ("moved" in os.listdir(child)) == ("source" in os.listdir(child)) == is_source_ancestor
+
+
 @pytest.mark.parametrize("is_moved", [False, True])
 def test_directory_does_not_move_into_its_descendant(roots, is_moved):
     root, other_root = roots
@@ -106,3 +137,27 @@ def test_link_succeeds_after_an_unlink_beside_fstat(roots, removal):
                 other_path.rename(link_path)
             link_path.unlink()
         assert os.fstat(descriptor).st_nlink == 1
+
+
+@pytest.mark.parametrize("removal", ["unlink", "rename"])
+def test_link_succeeds_after_an_unlink_beside_the_link_of_another_mount(roots, removal):
+    path, other_path = (root / "file" for root in roots)
+    link_path, replacement_path = roots[0] / "link", roots[0] / "replacement"
+    with open_descriptor("/proc/self/fd", os.O_PATH) as descriptor_directory:
+        for index in range(100):
+            path.touch()
+            path.chmod(0o4644)
+            replacement_path.touch()
+            with (open_descriptor(path, os.O_PATH) as descriptor,
+                  open_descriptor(other_path, os.O_PATH) as other_descriptor,
+                  ThreadPoolExecutor(1) as executor):
+                other_link = executor.submit(os.link, str(other_descriptor), roots[1] / f"other-{index}",
+                                             src_dir_fd=descriptor_directory)
+                time.sleep(index % 10 * 0.0001)
+                if removal == "rename":
+                    replacement_path.rename(path)
+                else:
+                    path.unlink()
+                if other_link.exception() is None:
+                    os.link(str(descriptor), link_path, src_dir_fd=descriptor_directory)
+                    link_path.unlink()

@@ -5,15 +5,19 @@ import mmap
 import os
 import stat
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from mount_support import (Directories, mount_in_foreground, open_descriptor, pause_processes, requires_root,
-                           start_python)
+from known_issues import check_outcome, mark_known_issue
+from mount_support import (Directories, libc, mount_in_foreground, open_descriptor, pause_processes,
+                           requires_root, start_python)
+from test_mount_compound_open import read_request_counts
 from test_mount_paused_process import list_cached_pages, map_cached_file
 
 pytestmark = requires_root
 
+AT_EMPTY_PATH = 0x1000
 USER_ID = 1001
 CHANGE_COUNT = 100
 WRITE_LOOP = """
@@ -42,6 +46,18 @@ def write_continuously(path: Path, flags: int) -> Iterator[None]:
         yield
 
 
+def create_inode(path: Path, file_type: int) -> None:
+    if file_type == stat.S_IFDIR:
+        path.mkdir()
+    else:
+        os.mknod(path, file_type | 0o644)
+
+
+def may_fchmod(descriptor: int, user_id: int) -> bool:
+    with switch_user(user_id, user_id):
+        return libc.fchmod(descriptor, 0o755) == 0
+
+
 def count_wrong_access_results(path: Path, other_path: Path, change_count: int) -> int:
     """Changes the mode through `other_path`, and calls access(2) on `path` after each change."""
     wrong_count = 0
@@ -59,10 +75,7 @@ def count_wrong_access_results(path: Path, other_path: Path, change_count: int) 
 def test_new_owner_may_change_an_open_inode(directories: Directories, file_type: int,
                                             has_leases: bool) -> None:
     path, other_path = (directory / "name" for directory in directories[::-1 if has_leases else 1])
-    if file_type == stat.S_IFDIR:
-        other_path.mkdir()
-    else:
-        os.mknod(other_path, file_type | 0o644)
+    create_inode(other_path, file_type)
     calls = [lambda descriptor: os.fchmod(descriptor, 0o700),
              lambda descriptor: os.fchown(descriptor, os.geteuid(), -1),
              lambda descriptor: os.utime(descriptor, (1, 1))]
@@ -71,6 +84,49 @@ def test_new_owner_may_change_an_open_inode(directories: Directories, file_type:
             os.chown(other_path, user_id, user_id)
             with switch_user(user_id, user_id):
                 call(descriptor)
+
+
+@pytest.mark.parametrize("file_type", [stat.S_IFREG, stat.S_IFDIR, stat.S_IFIFO])
+def test_last_owner_may_change_an_open_inode_after_overlapping_chowns(directories: Directories,
+                                                                      file_type: int) -> None:
+    paths = [directory / "name" for directory in directories]
+    create_inode(paths[0], file_type)
+    with (open_descriptor(paths[0], os.O_RDONLY | os.O_NONBLOCK) as first,
+          open_descriptor(paths[1], os.O_RDONLY | os.O_NONBLOCK) as second,
+          ThreadPoolExecutor(2) as executor):
+        for user_id in range(USER_ID, USER_ID + CHANGE_COUNT, 2):
+            user_ids = [user_id, user_id + 1]
+            list(executor.map(os.fchown, [first, second], user_ids, [-1, -1]))
+            # A stat of the inode would correct the kernel's owner.
+            accepted_ids = [[owner_id for owner_id in user_ids if may_fchmod(descriptor, owner_id)]
+                            for descriptor in (first, second)]
+            assert accepted_ids == 2 * [[os.fstat(first).st_uid]]
+
+
+@mark_known_issue("the kernel sends no request for an O_PATH descriptor")
+def test_new_owner_may_change_an_inode_through_o_path(directories: Directories) -> None:
+    path, other_path = (directory / "file" for directory in directories)
+    other_path.touch()
+    with open_descriptor(path, os.O_PATH) as descriptor:
+        os.chown(other_path, USER_ID, USER_ID)
+        with switch_user(USER_ID, USER_ID):
+            result = libc.fchownat(descriptor, b"", USER_ID, -1, AT_EMPTY_PATH)
+    check_outcome(result, 0)
+
+
+def test_first_opendir_on_a_shard_needs_no_more_requests(start_cluster) -> None:
+    cluster = start_cluster(storage_count=1)
+    root, other_root = cluster.mount(), cluster.mount()
+    names = [str(index) for index in range(16)]
+    for name in names:
+        (other_root / name).mkdir()
+    os.listdir(root)
+    counts = [read_request_counts(root)]
+    for _ in range(2):
+        for name in names:
+            os.listdir(root / name)
+        counts.append(read_request_counts(root))
+    assert counts[1] - counts[0] == counts[2] - counts[1]
 
 
 def test_new_owner_may_change_an_open_root_after_a_failover(start_cluster) -> None:

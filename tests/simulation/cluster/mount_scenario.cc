@@ -132,9 +132,23 @@ Task<> stop_mount_repeatedly(Mount& mount, Duration max_interval) {
     get_hooks().has_injected_fault = true;
     const Duration duration = get_random_duration(0s, kMaxStopTime);
     spdlog::info("fault: stopping {} for {:.3f} s", mount.state.name, to_seconds(duration));
+    mount.state.owner_recovery_time =
+        get_simulator().get_scheduler().get_time() + duration + 2 * kMailboxTimeout;
     // With leases, a frozen mount has old answers by design.
     co_await draw_value({pause_mount, isolate_mount,
                          mount.uses_leases ? pause_mount_before_reply : freeze_mount})(mount, duration);
+  }
+}
+
+// Unlike the injector's faults, this cuts no mount off.
+Task<> restart_meta_nodes(SimulatedCluster& cluster, Duration duration) {
+  for (const TimePoint end_time = get_time() + duration; get_time() + duration / 2 < end_time;) {
+    co_await sleep_for(get_random_duration(0s, duration / 2));
+    get_hooks().has_injected_fault = true;
+    const std::string& name = draw_element(cluster.get_meta_names());
+    cluster.get_host(name).crash();
+    cluster.start_node(name);
+    EXPECT_OK(co_await cluster.wait_until_ready());
   }
 }
 
@@ -223,7 +237,12 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name,
   get_hooks().has_injected_fault = false;
   get_hooks().fastest_meta_clock = {};
   const bool is_for_leases = draw_boolean(0.25);
-  const Scenario scenario = draw_mount_scenario(is_for_leases);
+  const bool is_for_owners = !is_for_leases && draw_boolean(0.15);
+  Scenario scenario = draw_mount_scenario(is_for_leases);
+  if (is_for_owners && draw_boolean(0.3)) {
+    scenario.duration = 3 * kOwnerWatchLifetime;
+    scenario.max_think_time = 1s;
+  }
   spdlog::info("scenario: {}", format_scenario(scenario));
   SimulatedCluster cluster(simulator, scenario.cluster);
   CO_ASSERT_OK(co_await cluster.start());
@@ -232,11 +251,15 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name,
   const std::array all_workloads = {make_mount_path_workload(scenario),
                                     make_mount_rename_workload(scenario, is_for_leases),
                                     make_mount_contents_workload(scenario),
-                                    make_mount_mode_workload(scenario), make_mount_lease_workload()};
+                                    make_mount_mode_workload(scenario),
+                                    make_mount_lease_workload(),
+                                    make_mount_owner_workload(scenario)};
   const std::array<std::vector<size_t>, 5> index_sets = {{{0}, {0, 1, 3}, {2}, {2}, {0, 1, 2}}};
   const std::array<std::vector<size_t>, 4> lease_index_sets = {{{4}, {4}, {4}, {1}}};
   std::vector<MountWorkload*> workloads;
-  for (const size_t index : is_for_leases ? draw_element(lease_index_sets) : draw_element(index_sets)) {
+  std::vector<size_t> indexes = is_for_leases ? draw_element(lease_index_sets) : draw_element(index_sets);
+  if (is_for_owners) indexes = {5};
+  for (const size_t index : indexes) {
     workloads.push_back(all_workloads.at(index).get());
     CO_ASSERT_OK(co_await workloads.back()->create_files(*client));
   }
@@ -258,6 +281,8 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name,
     if (draw_boolean(scenario.duration > kMaxStopTime ? 0.6 : 0.15))
       tasks.spawn(stop_mount_repeatedly(mount, scenario.duration / 2));
   }
+  if (is_for_owners && scenario.concurrent_fault_count == 0 && draw_boolean(0.7))
+    tasks.spawn(restart_meta_nodes(cluster, scenario.duration));
   tasks.spawn(stop_mounts_after(mounts, scenario.duration));
   FaultInjector faults(cluster, scenario, clients, required_fault_name);
   co_await faults.inject_faults();

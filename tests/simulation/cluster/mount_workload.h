@@ -11,6 +11,8 @@ struct MountState {
   bool is_stopping = false;
   // In the scheduler's time. After a freeze, the kernel's cache can be old until then.
   Duration cache_recovery_time{};
+  // The same for the owners of directories and FIFOs, after any stop of the mount.
+  Duration owner_recovery_time{};
 };
 
 // A Workload whose operations are those of the library's clients, and that also runs on each mount.
@@ -28,6 +30,8 @@ class MountWorkload : public Workload {
 std::unique_ptr<MountWorkload> make_mount_path_workload(const Scenario& scenario);
 // Checks permissions while clients change the mode.
 std::unique_ptr<MountWorkload> make_mount_mode_workload(const Scenario& scenario);
+// Changes the mode of open directories and a FIFO as their owner, while mounts and clients change that owner.
+std::unique_ptr<MountWorkload> make_mount_owner_workload(const Scenario& scenario);
 // Lets mounts and clients race for the rename of one name.
 std::unique_ptr<MountWorkload> make_mount_rename_workload(const Scenario& scenario, bool is_for_leases);
 // Polls the names and attributes in a directory that changes only once, so that the kernels cache them.

@@ -24,6 +24,7 @@ void Thread::release_file(File file) { kernel_.start_task(send_release(kernel_, 
 Task<Status> Thread::close(File file) {
   const auto scope = enter_call();
   Inode& inode = *file.entry->inode;
+  if (inode.attributes.type == FileType::kFifo) co_return {};
   Result<Reply> reply;
   if (!inode.is_directory() && !file.info.should_skip_flush) {
     std::ignore = co_await inode.lock_exclusive();
@@ -93,9 +94,17 @@ Task<Status> Thread::futimens(const File& file) {
                                        {.access_time = TimeChange(), .modification_time = TimeChange()});
 }
 
+Task<Status> Thread::fsetattr(const File& file, AttributeChange change) {
+  const auto scope = enter_call();
+  co_return co_await change_attributes(*file.entry->inode, kNoHandleId, std::move(change));
+}
+
 // fuse_do_setattr().
 Task<Status> Thread::change_attributes(Inode& inode, uint64_t handle_id, AttributeChange change) {
   const Semaphore::Permit lock = co_await inode.lock_exclusive();
+  // setattr_prepare().
+  if (change.mode && user_id_ != 0 && user_id_ != inode.attributes.user_id)
+    co_return make_system_error(EPERM, "the kernel's check");
   inode.is_resizing = change.size.has_value();
   const absl::Cleanup finish_resize = [&] { inode.is_resizing = false; };
   RIDGE_CO_ASSIGN(const Reply reply,

@@ -80,7 +80,6 @@ Task<Status> Thread::chmod(std::string path, uint32_t mode) {
 
 Task<Status> Thread::try_chmod(const std::string& path, uint32_t mode) {
   RIDGE_CO_ASSIGN(const auto entry, co_await walk_path(path));
-  if (user_id_ != 0 && user_id_ != entry->inode->attributes.user_id) co_return make_system_error(EPERM, path);
   co_return co_await change_attributes(*entry->inode, kNoHandleId, {.mode = mode});
 }
 
@@ -261,6 +260,7 @@ Task<Status> Thread::finish_open(File& file, int flags, bool is_created) {
     co_return make_system_error(EISDIR, file.entry->name);
   const uint32_t mask = (access_mode != O_WRONLY ? R_OK : 0) | (access_mode != O_RDONLY ? W_OK : 0);
   RIDGE_CO_TRY(co_await check_permission(inode, is_created ? 0 : mask));
+  if (inode.attributes.type == FileType::kFifo) co_return {};
   if (file.info.handle_id == kNoHandleId) {
     auto request = inode.is_directory()
                        ? send_request(inode, &Dispatcher::start_opendir)

@@ -64,6 +64,8 @@ class Thread {
   Task<Status> fsync(const File& file);
   Task<Status> ftruncate(const File& file, uint64_t size);
   Task<Status> futimens(const File& file);
+  // fchmod(2) or fchown(2).
+  Task<Status> fsetattr(const File& file, AttributeChange change);
   // A load from a shared mapping. Returns nullopt for the SIGBUS beyond the kernel's size.
   Task<Result<std::optional<char>>> load_mapped_byte(const File& file, uint64_t offset);
 

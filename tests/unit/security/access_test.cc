@@ -9,6 +9,7 @@
 #include "protocol/limit_messages.h"
 #include "protocol/maintenance_messages.h"
 #include "protocol/move_log_messages.h"
+#include "protocol/owner_watch_messages.h"
 #include "protocol/quota_messages.h"
 #include "protocol/relay_messages.h"
 #include "protocol/replacement_messages.h"
@@ -321,6 +322,8 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                CheckSavedRangesRequest::kMethod,
                                                ChangeMirrorsRequest::kMethod,
                                                PollRecallsRequest::kMethod,
+                                               PollMailboxRequest::kMethod,
+                                               RenewOwnerWatchesRequest::kMethod,
                                                RenewLeasesRequest::kMethod,
                                                LeaseNameSetRequest::kMethod,
                                                RestoreFileRequest::kMethod,

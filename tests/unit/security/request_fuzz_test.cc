@@ -15,6 +15,7 @@
 #include "protocol/limit_messages.h"
 #include "protocol/mirror_messages.h"
 #include "protocol/move_log_messages.h"
+#include "protocol/owner_watch_messages.h"
 #include "protocol/quota_messages.h"
 #include "protocol/replacement_messages.h"
 #include "protocol/root_messages.h"
@@ -81,6 +82,8 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<DismissFailedSaveRequest>,
                                 &RequestFuzzer::send_to_shard<ListFailedSavesRequest>,
                                 &RequestFuzzer::send_to_shard<PollRecallsRequest>,
+                                &RequestFuzzer::send_to_shard<PollMailboxRequest>,
+                                &RequestFuzzer::send_to_shard<RenewOwnerWatchesRequest>,
                                 &RequestFuzzer::send_to_shard<PunchHoleRequest>,
                                 &RequestFuzzer::send_to_shard<CreateStagingFileRequest>,
                                 &RequestFuzzer::send_to_shard<ReplaceContentsRequest>,
