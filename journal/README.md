@@ -98,6 +98,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [042](042-metadata-store.md) A write buffer in front of RocksDB
 - [043](043-metadata-backup.md) Metadata backup and restore
 - [044](044-large-metadata-stores.md) Creates and lookups with 50 million files stored
+- [630](630-stalls-during-a-failure.md) Stalls of jobs during a failure
 - [114](114-change-log.md) Naming the files that a restore takes back
 - [200](200-damaged-metadata.md) Damaged metadata
 - [201](201-sick-metadata-nodes.md) Slow, full and half-connected metadata nodes

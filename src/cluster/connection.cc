@@ -73,7 +73,7 @@ class ClusterConnection::Implementation {
   }
 
   Task<Result<ReceivedMessage>> call_shard(ShardId shard_id, MethodId method, EncodedMessage request,
-                                           Duration timeout, CallOptions call_options) {
+                                           Duration timeout, CallOptions call_options, bool is_long_poll) {
     if (shard_id != kRootShard && to_integer(shard_id) >= map_->shards.size()) {
       co_return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist: the cluster has {}",
                            shard_id, map_->get_shard_count());
@@ -100,9 +100,17 @@ class ClusterConnection::Implementation {
       if (std::exchange(silent_leader, std::nullopt) == leader)
         call_options.silence_timeout = extend_silence_timeout(call_options.silence_timeout);
       call_options.timeout = std::max<Duration>(get_remaining_time(), 1s);
-      Result<ReceivedMessage> reply =
-          co_await router_.call_node(leader, get_route(shard_id), method, request, call_options);
-      if (reply) co_return reply;
+      const TimePoint start_time = get_time();
+      std::optional<Result<ReceivedMessage>> result = co_await locator.run_call(
+          leader, router_.call_node(leader, get_route(shard_id), method, request, call_options),
+          is_long_poll ? std::nullopt : std::optional(latencies_.get_overdue_age()));
+      if (!result) {
+        forget_leaders_on_node(leader);
+        result = make_error(ErrorCode::kNotLeader, "{} is no longer the leader", format_address(leader));
+      }
+      Result<ReceivedMessage>& reply = *result;
+      if (reply && !is_long_poll) latencies_.record_latency(get_time() - start_time);
+      if (reply) co_return std::move(reply);
       if (reply.has_error_code(ErrorCode::kUnreachable)) {
         silent_leader = leader;
         if (locator.get_leader() == leader) forget_leaders_on_node(leader);
@@ -111,7 +119,7 @@ class ClusterConnection::Implementation {
       if (is_leader_lost(reply.error()) || reply.has_error_code(ErrorCode::kUnauthenticated))
         locator.forget_leader(leader);
       else if (!reply.has_error_code(ErrorCode::kBusy))
-        co_return reply;
+        co_return std::move(reply);
       if (get_remaining_time() <= 0s) co_return make_timeout_error(reply.error());
       busy_error.reset();
       if (reply.has_error_code(ErrorCode::kBusy) || reply.has_error_code(ErrorCode::kTimeout))
@@ -186,7 +194,7 @@ class ClusterConnection::Implementation {
     const GetMapRequest request{.known_epoch = map_->epoch, .max_wait = max_wait};
     RIDGE_CO_ASSIGN(GetMapReply reply, decode_message<GetMapReply>(co_await call_shard(
                                            kRootShard, GetMapRequest::kMethod, encode_message(request),
-                                           max_wait + timeout, call_options)));
+                                           max_wait + timeout, call_options, max_wait > 0s)));
     root_wall_time_s_ = reply.wall_time_s;
     root_reply_time_ = get_time();
     // The changes since an older epoch also apply to a map that another fetch has advanced meanwhile.
@@ -226,6 +234,7 @@ class ClusterConnection::Implementation {
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<const ClusterMap>();
   NodeRouter router_{client_, map_, options_.meta_addresses};
   RunningClock clock_;
+  LatencyEstimator latencies_;
   ClusterSettings settings_;
   std::vector<uint64_t> revoked_key_ids_;
   uint64_t root_wall_time_s_ = 0;
@@ -300,12 +309,11 @@ Task<Result<ReceivedMessage>> ClusterConnection::measure_call(Task<Result<Receiv
 
 Task<Result<ReceivedMessage>> ClusterConnection::call_shard_encoded(ShardId shard_id, MethodId method,
                                                                     EncodedMessage request) {
+  const bool is_long_poll = std::ranges::count(kLongPollMethods, method) > 0;
   auto call = implementation_->call_shard(shard_id, method, std::move(request),
                                           implementation_->options_.shard_timeout,
-                                          {.silence_timeout = kLeaderSilenceTimeout});
-  if (!implementation_->options_.load_owner || shard_id == kRootShard ||
-      std::ranges::count(kLongPollMethods, method) > 0)
-    return call;
+                                          {.silence_timeout = kLeaderSilenceTimeout}, is_long_poll);
+  if (!implementation_->options_.load_owner || shard_id == kRootShard || is_long_poll) return call;
   return measure_call(std::move(call), 0);
 }
 

@@ -1,6 +1,6 @@
 #include "cluster/leader_locator.h"
 
-#include "protocol/root_messages.h"
+#include "base/simulation_hooks.h"
 
 namespace ridge {
 namespace {
@@ -9,6 +9,13 @@ constexpr size_t kMaxCandidateCount = 64;
 constexpr Duration kMinPollInterval = 5ms;
 constexpr Duration kMaxPollInterval = 250ms;
 constexpr Duration kMaxSilenceTimeout = 8s;
+constexpr Duration kMinOverdueAge = 250ms;
+constexpr int kOverdueLatencyFactor = 4;
+// Each call moves the estimate by one part in this many. From its minimum, 60 slow calls raise the overdue
+// age.
+constexpr int kLatencyStepDivisor = 32;
+constexpr Duration kMinMedianLatency = 10ms;
+constexpr Duration kMaxMedianLatency = 500ms;
 
 }  // namespace
 
@@ -18,6 +25,16 @@ bool is_connection_rejected(const Error& error) {
 
 Duration extend_silence_timeout(Duration silence_timeout) {
   return std::max(silence_timeout, std::min(2 * silence_timeout, kMaxSilenceTimeout));
+}
+
+void LatencyEstimator::record_latency(Duration latency) {
+  const Duration step = median_latency_ / kLatencyStepDivisor;
+  median_latency_ = std::clamp(median_latency_ + (latency > median_latency_ ? step : -step),
+                               kMinMedianLatency, kMaxMedianLatency);
+}
+
+Duration LatencyEstimator::get_overdue_age() const {
+  return std::max(kMinOverdueAge, kOverdueLatencyFactor * median_latency_);
 }
 
 LeaderLocator::LeaderLocator(NodeRouter& router, ShardId shard_id, CandidateSource get_candidates)
@@ -34,6 +51,66 @@ Task<Status> LeaderLocator::find_leader(TimePoint deadline) {
     if (!co_await result_changed_.wait_until(deadline)) co_return make_timeout_error();
   }
   co_return {};
+}
+
+void LeaderLocator::set_leader(const Address& address) {
+  leader_ = address;
+  for (Condition* condition : {&leader_found_, &result_changed_, &overdue_calls_, &long_polls_})
+    condition->notify_all();
+}
+
+Task<Result<FindLeaderReply>> LeaderLocator::query_candidate(const Address& address,
+                                                             const FindLeaderRequest& request,
+                                                             CallOptions options) {
+  return RpcClient::decode_reply<FindLeaderReply>(
+      router_.call_node(address, kNodeRoute, FindLeaderRequest::kMethod, encode_message(request), options));
+}
+
+Task<std::optional<Result<ReceivedMessage>>> LeaderLocator::run_call(const Address& leader,
+                                                                     Task<Result<ReceivedMessage>> call,
+                                                                     std::optional<Duration> overdue_age) {
+  std::optional<Result<ReceivedMessage>> reply;
+  Event finished;
+  TaskGroup tasks;
+  tasks.spawn(store_result(std::move(call), reply, &finished));
+  if (overdue_age) co_await finished.wait_until(get_time() + *overdue_age);
+  if (!finished.is_set()) tasks.spawn(wait_for_successor(leader, overdue_age.has_value(), finished));
+  co_await finished.wait();
+  co_return reply;
+}
+
+Task<> LeaderLocator::wait_for_successor(const Address& leader, bool is_overdue, Event& finished) {
+  while (!leader_ || leader_ == leader) {
+    if (is_overdue) overdue_leader_ = leader;
+    if (is_overdue && watch_.size() == 0 && !RIDGE_IS_BUG_PLANTED("overdue-call-starts-no-watch"))
+      watch_.spawn(watch_for_successor());
+    co_await (is_overdue ? overdue_calls_ : long_polls_).wait();
+  }
+  RIDGE_RECORD_BRANCH("call left a replaced leader");
+  finished.set();
+}
+
+// A follower's answer only says whom to ask next, so it cannot move a call to a node that does not serve.
+Task<> LeaderLocator::watch_for_successor() {
+  std::optional<Address> address;
+  FindLeaderRequest request{shard_id_};
+  for (co_await yield_now(); overdue_calls_.has_waiters();
+       co_await sleep_for(address ? kMinPollInterval : kMaxPollInterval)) {
+    if (!address || address == overdue_leader_) {
+      std::vector<Address> addresses = get_candidates_({});
+      std::erase(addresses, overdue_leader_);
+      if (addresses.empty()) co_return;
+      address = addresses[get_random_index(addresses.size())];
+      request.known_candidates = {overdue_leader_};
+    }
+    Result<FindLeaderReply> reply = co_await query_candidate(*address, request, {});
+    if (reply && reply->is_leader) co_return set_leader(*address);
+    request.known_candidates = reply ? std::move(reply->candidates) : std::vector<Address>();
+    if (request.known_candidates.empty())
+      address.reset();
+    else if (request.known_candidates.size() == 1 && request.known_candidates.front() != overdue_leader_)
+      address = request.known_candidates.front();
+  }
 }
 
 Task<> LeaderLocator::run_search() {
@@ -57,19 +134,15 @@ Task<> LeaderLocator::poll_candidate(Address address, TaskGroup& tasks) {
   // Lets add_candidates() list all candidates before the first result.
   co_await yield_now();
   CallOptions options;
+  FindLeaderRequest request{shard_id_};
   for (Backoff backoff(kMinPollInterval, kMaxPollInterval);; co_await backoff.wait()) {
-    Result<FindLeaderReply> reply = decode_message<FindLeaderReply>(
-        co_await router_.call_node(address, kNodeRoute, FindLeaderRequest::kMethod,
-                                   encode_message(FindLeaderRequest{shard_id_}), options));
+    Result<FindLeaderReply> reply = co_await query_candidate(address, request, options);
     if (!reply) options.silence_timeout = extend_silence_timeout(options.silence_timeout);
     candidates_[address] = {true, reply ? std::nullopt : std::optional(reply.error())};
-    if (reply && reply->is_leader) {
-      leader_ = address;
-      leader_found_.notify_all();
-    } else if (reply) {
-      add_candidates(std::move(reply->candidates), tasks);
-    }
-    if (leader_ || find_rejection()) result_changed_.notify_all();
+    request.known_candidates = reply ? std::move(reply->candidates) : std::vector<Address>();
+    if (reply && reply->is_leader) set_leader(address);
+    add_candidates(request.known_candidates, tasks);
+    if (find_rejection()) result_changed_.notify_all();
   }
 }
 

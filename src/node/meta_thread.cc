@@ -1,5 +1,6 @@
 #include "node/meta_thread.h"
 
+#include <map>
 #include <set>
 
 #include "backup/restore.h"
@@ -20,6 +21,7 @@ namespace ridge {
 namespace {
 
 constexpr Duration kMaxReadErrorTime = 60s;
+constexpr Duration kMaxLeaderWait = 1s;
 
 class MetaThread {
  public:
@@ -44,6 +46,7 @@ class MetaThread {
     replica_options.self = {identity_.node_id, address_};
     replica_options.is_store_replaced = is_store_replaced;
     replica_options.authorize_export = std::bind_front(&MetaThread::confirm_key, this);
+    replica_options.handle_leader_change = std::bind_front(&MetaThread::notify_leader_waiters, this);
     // The log may need the space in order to open.
     TaskGroup reclaim_task;
     reclaim_task.spawn(reclaim_store_space(*store_, options_.data_directory, identity_.thread_count));
@@ -125,6 +128,7 @@ class MetaThread {
         service_ = thread_.shard_host_->create_service(leadership);
       }
       thread_.served_shards_.insert(shard_id_);
+      thread_.notify_leader_waiters(shard_id_);
     }
 
     MetaThread& thread_;
@@ -186,15 +190,26 @@ class MetaThread {
     }
   }
 
-  Task<Result<FindLeaderReply>> find_leader(const Identity& /*caller*/, FindLeaderRequest request) {
-    FindLeaderReply reply{.is_leader = served_shards_.contains(request.shard_id),
+  FindLeaderReply describe_leader(ShardId shard_id) const {
+    FindLeaderReply reply{.is_leader = served_shards_.contains(shard_id),
                           .is_log_stalled = replica_host_->is_log_stalled()};
-    if (reply.is_leader) co_return reply;
-    if (const std::optional<GroupMember> leader = replica_host_->find_leader(request.shard_id))
+    if (reply.is_leader) return reply;
+    if (const std::optional<GroupMember> leader = replica_host_->find_leader(shard_id))
       reply.candidates = {leader->address};
-    else if (connection_ && to_integer(request.shard_id) < connection_->get_map()->shards.size())
-      reply.candidates = get_replica_addresses(*connection_->get_map(), request.shard_id);
-    co_return reply;
+    else if (connection_ && to_integer(shard_id) < connection_->get_map()->shards.size())
+      reply.candidates = get_replica_addresses(*connection_->get_map(), shard_id);
+    return reply;
+  }
+
+  void notify_leader_waiters(ShardId shard_id) { leader_changes_[shard_id].notify_all(); }
+
+  Task<Result<FindLeaderReply>> find_leader(const Identity& /*caller*/, FindLeaderRequest request) {
+    for (const TimePoint deadline = get_time() + kMaxLeaderWait;;) {
+      FindLeaderReply reply = describe_leader(request.shard_id);
+      if (reply.candidates.empty() || reply.candidates != request.known_candidates || get_time() >= deadline)
+        co_return reply;
+      co_await leader_changes_[request.shard_id].wait_until(deadline);
+    }
   }
 
   Task<Result<GetReplicaStatusReply>> get_replica_status(const Identity& /*caller*/,
@@ -249,6 +264,7 @@ class MetaThread {
   std::optional<ShardHost> shard_host_;
   Event connected_;
   std::set<ShardId> served_shards_;
+  std::map<ShardId, Condition> leader_changes_;
   std::unique_ptr<ReplicaHost> replica_host_;
 };
 

@@ -290,6 +290,9 @@ struct FindLeaderRequest {
   using Reply = FindLeaderReply;
 
   ShardId shard_id{};
+  // If not empty, a thread that does not serve the shard waits for up to 1 s while these are its
+  // `candidates`.
+  std::vector<Address> known_candidates;
 };
 
 struct GetReplicaStatusReply {

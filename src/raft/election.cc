@@ -107,12 +107,17 @@ void Node::receive_vote_request(const Member& sender, const Message& message) {
   voted_for_ = sender.id;
   has_unsaved_vote_ = true;
   reset_election_timer();
-  send_message(sender, {.type = MessageType::kVoteReply, .is_accepted = true});
+  send_message(sender, {.type = MessageType::kVoteReply,
+                        .is_accepted = true,
+                        .round_age = options_.get_time() - last_round_time_});
 }
 
 void Node::receive_vote_reply(const Member& sender, const Message& message) {
   if (!message.is_accepted) return;
-  if (message.type == MessageType::kVoteReply && role_ == Role::kCandidate) votes_.insert(sender.id);
+  if (message.type == MessageType::kVoteReply && role_ == Role::kCandidate) {
+    votes_.insert(sender.id);
+    last_round_time_ = std::max(last_round_time_, options_.get_time() - message.round_age);
+  }
   if (message.type == MessageType::kPreVoteReply && !pre_votes_.empty()) pre_votes_.insert(sender.id);
   count_votes();
 }

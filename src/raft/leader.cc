@@ -49,15 +49,16 @@ void Node::tick_leader() {
   }
   last_index_at_tick_ = log_.get_last_index();
   if (++spare_tick_count_ >= kSpareSelectionTicks) reselect_spare_followers();
-  if (!has_heard_quorum(kCheckQuorumTicks))
+  if (count_silent_ticks() >= kCheckQuorumTicks)
     become_follower();
   else
     tick_transfer();
 }
 
-bool Node::has_heard_quorum(uint64_t tick_count) const {
-  return get_follower_quorum_value(
-             1, [&](const Follower& follower) { return follower.silent_tick_count < tick_count; }) != 0;
+uint64_t Node::count_silent_ticks() const {
+  return UINT64_MAX - get_follower_quorum_value(UINT64_MAX, [](const Follower& follower) {
+           return UINT64_MAX - follower.silent_tick_count;
+         });
 }
 
 uint64_t Node::get_follower_quorum_value(uint64_t own_value,
@@ -194,10 +195,12 @@ bool Node::should_defer_entries(const Follower& follower) const {
          log_.count_bytes(follower.next_index - 1, log_.get_last_index()) < options_.max_message_bytes;
 }
 
-void Node::send_appends(Follower& follower) {
+void Node::send_appends(Follower& follower, uint64_t silent_tick_count) {
   if (follower.next_index <= log_.get_base().index) follower.is_probing = true;
   const bool is_admitted = follower.is_recovering && follower.admission_index != 0 &&
                            std::min(commit_index_, follower.durable_index) >= follower.admission_index;
+  const uint64_t election_tick_count =
+      std::max(silent_tick_count + 1 + kMaxElectionAdvanceTicks, kElectionTicks) - kElectionTicks;
   const auto send_append = [&](std::vector<Entry> entries) {
     const uint64_t previous_index = std::max(follower.next_index - 1, log_.get_base().index);
     follower.next_index += entries.size();
@@ -208,7 +211,8 @@ void Node::send_appends(Follower& follower) {
                                    .retained_index = retained_index_,
                                    .read_sequence = read_sequence_,
                                    .nonce = is_admitted ? follower.nonce : 0,
-                                   .term_start_index = term_start_index_});
+                                   .term_start_index = term_start_index_,
+                                   .election_tick_count = election_tick_count});
   };
   if (is_admitted && !std::exchange(follower.was_sent_admission, true)) follower.needs_heartbeat = true;
   if (std::exchange(follower.needs_heartbeat, false)) send_append({});

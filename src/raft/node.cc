@@ -100,8 +100,8 @@ void Node::take_messages(std::vector<OutgoingMessage>& output, bool may_confirm_
       for (auto& [member_id, follower] : followers_) follower.needs_heartbeat |= !follower.is_probing;
     }
     // The heartbeats of a leader that can send but not receive would delay the election of its successor.
-    if (has_heard_quorum(kElectionTicks)) {
-      for (auto& [member_id, follower] : followers_) send_appends(follower);
+    if (const uint64_t tick_count = count_silent_ticks(); tick_count < kElectionTicks) {
+      for (auto& [member_id, follower] : followers_) send_appends(follower, tick_count);
     }
     continue_transfer();
   } else if (leader_) {
@@ -126,6 +126,8 @@ void Node::adopt_term(uint64_t term) {
 }
 
 void Node::start_incarnation() {
+  // The voters of an override or a restore need not meet the quorums of earlier rounds.
+  last_round_time_ = options_.get_time();
   // The random part separates two incarnations to which a wrong clock gives one number.
   constexpr uint64_t kMaxRandomTermCount = uint64_t{1} << 30;
   adopt_term(get_next_incarnation_term(term_, options_.get_wall_time_s()) + 1 +
@@ -133,7 +135,10 @@ void Node::start_incarnation() {
 }
 
 void Node::become_follower() {
-  if (is_leader()) reset_election_timer();
+  if (is_leader()) {
+    reset_election_timer();
+    last_round_time_ = options_.get_time();
+  }
   role_ = Role::kFollower;
   leader_.reset();
   followers_.clear();
@@ -204,6 +209,7 @@ bool Node::can_install_snapshot(uint64_t term, Position position) const {
 }
 
 void Node::install_snapshot(SnapshotMetadata snapshot) {
+  last_round_time_ = options_.get_time();
   is_state_machine_lost_ = false;
   has_unsaved_configuration_ = true;
   needs_append_reply_ = true;
@@ -275,6 +281,11 @@ void Node::receive_append(const Member& sender, Message message) {
   if (!leader_) leader_ = sender;
   failed_election_count_ = 0;
   reset_election_timer();
+  if (!RIDGE_IS_BUG_PLANTED("election-timers-not-advanced"))
+    election_tick_count_ = std::min(message.election_tick_count, kMaxElectionAdvanceTicks);
+  if (!message.entries.empty() ||
+      (message.read_sequence > leader_read_sequence_ && !RIDGE_IS_BUG_PLANTED("vote-omits-read-rounds")))
+    last_round_time_ = options_.get_time();
   leader_read_sequence_ = std::max(leader_read_sequence_, message.read_sequence);
   retained_index_ = message.retained_index;
   if (is_state_machine_lost_) {

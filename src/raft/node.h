@@ -22,6 +22,8 @@ struct NodeOptions {
   uint64_t max_unapplied_bytes = 32 * kMiB;
   // Only for the number of a new incarnation.
   uint64_t (*get_wall_time_s)() = [] { return uint64_t{0}; };
+  // Monotonic, and only for get_last_round_time().
+  TimePoint (*get_time)() = [] { return TimePoint(); };
 };
 
 struct OutgoingMessage {
@@ -29,7 +31,7 @@ struct OutgoingMessage {
   Message message;
 };
 
-// One replica of a Raft group: a state machine without I/O or a clock. Its owner feeds it ticks and messages,
+// One replica of a Raft group: a state machine without I/O or a timer. Its owner feeds it ticks and messages,
 // and afterwards sends its messages, saves its log record and applies its committed entries.
 //
 // A configuration takes effect when it is appended. Until a replica knows that it is committed, every quorum
@@ -110,6 +112,9 @@ class Node {
   uint64_t get_commit_index() const { return commit_index_; }
   uint64_t get_durable_index() const { return durable_index_; }
   uint64_t get_applied_index() const { return applied_index_; }
+  // A round is an entry or a confirmation of reads. On a leader, each round of an earlier term that has
+  // reached a quorum, or ever will, began before this time. The error is that of the voters' clock rates.
+  TimePoint get_last_round_time() const { return last_round_time_; }
   const Log& get_log() const { return log_; }
   // Returns the leader if it is this node or was heard from recently, or null.
   const Member* find_active_leader() const;
@@ -124,6 +129,9 @@ class Node {
   static constexpr uint64_t kElectionJitterTicks = 4;
   // A follower that heard from its leader within this time refuses pre-votes.
   static constexpr uint64_t kLeaderLeaseTicks = 8;
+  // A leader without replies stops sending after kElectionTicks. Its last heartbeats advance the followers'
+  // election timers by up to this much, so that the two timeouts overlap.
+  static constexpr uint64_t kMaxElectionAdvanceTicks = 5;
   // A leader steps down after this time without replies from a quorum.
   static constexpr uint64_t kCheckQuorumTicks = 20;
   static constexpr uint64_t kTransferTimeoutTicks = 15;
@@ -210,7 +218,8 @@ class Node {
   // leader.cc
   void become_leader();
   void tick_leader();
-  bool has_heard_quorum(uint64_t tick_count) const;
+  // Returns the ticks since a quorum was last heard from.
+  uint64_t count_silent_ticks() const;
   void update_followers();
   uint64_t get_follower_quorum_value(uint64_t own_value,
                                      absl::FunctionRef<uint64_t(const Follower&)> get_value) const;
@@ -221,7 +230,7 @@ class Node {
   void commit_entries(uint64_t last_index);
   void select_spare_followers();
   bool should_defer_entries(const Follower& follower) const;
-  void send_appends(Follower& follower);
+  void send_appends(Follower& follower, uint64_t silent_tick_count);
 
   // membership.cc
   bool can_shrink_to(const Configuration& desired);
@@ -244,6 +253,9 @@ class Node {
   bool is_removed_ = false;
   bool is_slow_ = false;
   bool is_state_machine_lost_ = false;
+  // When this replica, or one that has voted for it, last took part in a round. An earlier run may have done
+  // so just before this one started.
+  TimePoint last_round_time_ = options_.get_time();
   std::vector<OutgoingMessage> outbox_;
   std::vector<OutgoingMessage> held_messages_;
 

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/units.h"
 #include "runtime/network.h"
 
 namespace ridge::raft {
@@ -112,6 +113,8 @@ struct Message {
   uint64_t history_id = 0;             // Of the sender's latest configuration.
   bool is_from_sole_voter = false;
   std::vector<uint64_t> sole_voter_history_ids;
+  Duration round_age{};              // kVoteReply: the time since the sender's Node::get_last_round_time().
+  uint64_t election_tick_count = 0;  // kAppend: the value at which the receiver's election timer restarts.
 };
 
 }  // namespace ridge::raft

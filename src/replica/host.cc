@@ -300,6 +300,8 @@ class ReplicaHost::Implementation {
       return;
     }
     replica->process(outbox_, pacer_.may_start_round());
+    if (replica->update_known_leader() && context_.options.handle_leader_change)
+      context_.options.handle_leader_change(shard_id);
     if (replica->get_node().is_leader()) pacer_.record_leader(shard_id, !outbox_.empty());
     for (auto& [receiver, message] : outbox_) sender_.add_message(receiver, {shard_id, std::move(message)});
     outbox_.clear();

@@ -75,6 +75,8 @@ struct ReplicaHostOptions {
   Duration tick_interval = 100ms;
   // If set, it gives the least time between two rounds of this thread's leaders. Any thread may call it.
   std::function<Duration()> get_round_interval;
+  // If set, it is called soon after ReplicaHost::find_leader() has changed its result for a group.
+  std::function<void(ShardId)> handle_leader_change;
   // After this much log, the store is flushed and the older log is removed.
   uint64_t segment_bytes = 128 * kMiB;
   // Applied entries kept in memory for lagging members, over all groups. Beyond it they need a snapshot.

@@ -38,6 +38,7 @@ class LeaderTerm final : public Leadership, private Transaction {
 
   ShardId get_shard_id() const override { return options_.shard_id; }
   uint64_t get_term() const override { return term_; }
+  TimePoint get_earlier_terms_end_time() const override { return node_.get_last_round_time(); }
   Transaction& begin_transaction() override;
   Task<> commit_transaction() override;
   Task<> commit_transaction_unconfirmed() override { return wait_for_result(required_batch_, 0); }

@@ -23,10 +23,12 @@ raft::NodeOptions make_node_options(const ReplicaHostOptions& options) {
           .max_message_bytes = options.fragment_bytes,
           .max_in_flight_bytes = options.max_uncommitted_bytes,
           .max_unapplied_bytes = 4 * options.max_uncommitted_bytes,
-          .get_wall_time_s = [] {
-            return static_cast<uint64_t>(
-                std::max(Duration{}, get_runtime().get_wall_time().time_since_epoch()) / 1s);
-          }};
+          .get_wall_time_s =
+              [] {
+                return static_cast<uint64_t>(
+                    std::max(Duration{}, get_runtime().get_wall_time().time_since_epoch()) / 1s);
+              },
+          .get_time = [] { return get_time(); }};
 }
 
 }  // namespace
@@ -61,6 +63,12 @@ GroupStatus Replica::get_status() const {
           .is_changing_members = node_.is_changing_members(),
           .awaited_members = node_.list_awaited_members(),
           .lagging_members = node_.list_lagging_members()};
+}
+
+bool Replica::update_known_leader() {
+  const GroupMember* leader = node_.find_active_leader();
+  const MetaNodeId leader_id = leader == nullptr ? MetaNodeId{} : leader->id;
+  return std::exchange(known_leader_id_, leader_id) != leader_id;
 }
 
 void Replica::track_stalls() {

@@ -19,6 +19,9 @@ class Replica {
   // A leader's transactions wait in memory until `end_time`.
   void pause_appends_until(TimePoint end_time) { pause_end_time_ = end_time; }
 
+  // Returns true if the active leader is not that of the last call.
+  bool update_known_leader();
+
   void tick();
   // Starts or ends the leader's service, seals its writes, and appends the outgoing messages to `output`.
   // Without `may_start_round`, a leader seals no writes and confirms no new reads.
@@ -58,6 +61,7 @@ class Replica {
   DigestChecker digest_checker_{context_, shard_id_, node_, store_};
   SnapshotSender snapshot_sender_{context_, shard_id_, node_, digest_checker_};
 
+  MetaNodeId known_leader_id_{};
   TimePoint pause_end_time_ = TimePoint::min();
   std::unique_ptr<LeaderTerm> leader_term_;
   TaskGroup tasks_;

@@ -53,6 +53,9 @@ class Leadership {
 
   virtual ShardId get_shard_id() const = 0;
   virtual uint64_t get_term() const = 0;
+  // Each transaction whose commit_transaction() finishes in an earlier term began before this time. It
+  // depends on the clock rates of the metadata nodes, so only leases may use it.
+  virtual TimePoint get_earlier_terms_end_time() const { return get_time(); }
 
   virtual Transaction& begin_transaction() = 0;
   // Ends the transaction; the caller has not suspended since it began. The task finishes once the result may

@@ -329,6 +329,7 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
         full_target_ids.push_back((*choices)[index].target_id);
       placement.remove_unit(units[index].slot, (*choices)[index].domain_id);
       monitor_.record_failure((*choices)[index].target_id);
+      if (error.code == ErrorCode::kUnreachable) monitor_.record_silence((*choices)[index].domain_id);
       failed_target_ids.push_back((*choices)[index].target_id);
       RIDGE_RECORD_BRANCH("blob written to another target");
       failed_units.push_back(std::move(units[index]));

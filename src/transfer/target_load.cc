@@ -76,7 +76,11 @@ Task<bool> is_load_outlier(ClusterConnection& connection, TargetMonitor& monitor
   for (const TargetLoad& peer : std::span(loads).first(peer_ids.size()))
     peer_times.push_back(peer.reply ? estimate_write_time(*peer.reply, write.byte_count) : request_age);
   std::ranges::sort(peer_times);
-  co_return write.duration > kOutlierMargin + kOutlierFactor* peer_times[(peer_times.size() - 1) * 3 / 4];
+  const bool is_outlier =
+      write.duration > kOutlierMargin + kOutlierFactor * peer_times[(peer_times.size() - 1) * 3 / 4];
+  if (is_outlier && !loads.back().reply)
+    monitor.record_silence(connection.get_map()->find_target(target_id)->domain_id);
+  co_return is_outlier;
 }
 
 }  // namespace ridge

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "runtime/runtime.h"
 
 namespace ridge {
@@ -43,6 +44,16 @@ std::vector<TargetId> TargetMonitor::list_suspects(size_t max_count) const {
   std::ranges::sort(target_ids);
   target_ids.resize(std::min(target_ids.size(), max_count));
   return target_ids;
+}
+
+void TargetMonitor::record_silence(DomainId domain_id) {
+  if (!RIDGE_IS_BUG_PLANTED("writes-return-to-silent-domain"))
+    domain_suspicion_end_times_[domain_id] = get_time() + kSuspicionPeriod;
+}
+
+bool TargetMonitor::is_domain_suspect(DomainId domain_id) const {
+  const auto entry = domain_suspicion_end_times_.find(domain_id);
+  return entry != domain_suspicion_end_times_.end() && get_time() < entry->second;
 }
 
 void TargetMonitor::record_read(uint64_t byte_count, Duration latency) {

@@ -19,6 +19,10 @@ class TargetMonitor {
   // True for a short time after a failure. Suspect targets are tried last.
   bool is_suspect(TargetId target_id) const;
   std::vector<TargetId> list_suspects(size_t max_count) const;
+  // A server that does not answer at all may have failed with its whole domain. For a short time, writes
+  // prefer the other domains of their placement group.
+  void record_silence(DomainId domain_id);
+  bool is_domain_suspect(DomainId domain_id) const;
 
   void record_read(uint64_t byte_count, Duration latency);
   // Returns how long to wait for a read of `byte_count` bytes before asking another source too.
@@ -34,6 +38,7 @@ class TargetMonitor {
   };
 
   absl::flat_hash_map<TargetId, Suspicion> suspicions_;
+  absl::flat_hash_map<DomainId, TimePoint> domain_suspicion_end_times_;
   Duration mean_read_latency_ = 20ms;
   int64_t hedge_debt_bytes_ = 0;
 };

@@ -40,6 +40,8 @@ std::vector<const TargetInfo*> TargetSelector::draw_targets(
       targets.push_back(&target);
   }
   std::ranges::shuffle(targets, get_runtime().get_random());
+  std::ranges::stable_partition(
+      targets, [&](const TargetInfo* target) { return !monitor_.is_domain_suspect(target->domain_id); });
   std::ranges::stable_partition(targets, [&](const TargetInfo* target) {
     return preferred_group_id ? target->group_id == *preferred_group_id : !target->is_rotational;
   });
@@ -58,7 +60,8 @@ std::vector<const TargetInfo*> TargetSelector::list_pool_candidates(
     return unused_domain_count >= unit_count;
   };
   const bool has_enough_members = write_set.visit_members([&](const TargetInfo& target) {
-    return std::ranges::count(excluded_target_ids, target.id) == 0 && add_candidate(target);
+    return std::ranges::count(excluded_target_ids, target.id) == 0 &&
+           !monitor_.is_domain_suspect(target.domain_id) && add_candidate(target);
   });
   if (has_enough_members) return candidates;
 

@@ -33,7 +33,7 @@ MetadataLeaseTable::MetadataLeaseTable(Leadership& leadership, const ShardOption
   RIDGE_RECORD_BRANCH("leases of an earlier term waited out");
   has_record_ = true;
   recorded_wait_period_ = record->wait_period;
-  last_valid_until_ = get_time() + record->wait_period;
+  last_valid_until_ = leadership_.get_earlier_terms_end_time() + record->wait_period;
   const auto holder = std::make_shared<LeaseHolder>();
   holder->valid_until = last_valid_until_;
   add_barrier({holder, 1, last_valid_until_});

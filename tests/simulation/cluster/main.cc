@@ -15,6 +15,7 @@
 #include "simulation/cluster/backup_check.h"
 #include "simulation/cluster/damaged_save_check.h"
 #include "simulation/cluster/earlier_contents_check.h"
+#include "simulation/cluster/failover_check.h"
 #include "simulation/cluster/fairness_check.h"
 #include "simulation/cluster/final_checks.h"
 #include "simulation/cluster/hooks.h"
@@ -146,6 +147,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   uint64_t seed_count = 1;
   uint32_t shard_count = 0;
   std::string required_fault_name;
+  bool should_check_failover = false;
   bool should_check_fairness = false;
   bool should_check_maintenance = false;
   bool is_page_cache_only = false;
@@ -161,6 +163,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   parser.add_option("--bug", ridge::get_hooks().planted_bug_name, "Plants this bug");
   parser.add_option("--fault", required_fault_name, "Makes about half of the faults this kind");
   parser.add_option("--shard-count", shard_count, "Replaces the scenario's shard count");
+  parser.add_flag("--failover", should_check_failover, "Runs only the check of stalls during a failure");
   parser.add_flag("--fairness", should_check_fairness,
                   "Runs only that check, or with --mounts caps their users");
   parser.add_flag("--maintenance", should_check_maintenance, "Runs only the check of a rack's maintenance");
@@ -183,6 +186,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
     setitimer(ITIMER_VIRTUAL, &ridge::kSeedCpuLimit, nullptr);
     const uint64_t trace_hash = ridge::run_simulation(
         [&](ridge::Simulator& simulator) {
+          if (should_check_failover) return ridge::check_failover(simulator);
           if (should_check_maintenance) return ridge::check_maintenance(simulator);
           if (should_run_mounts)
             return ridge::run_mount_scenario(simulator, required_fault_name, should_check_fairness);

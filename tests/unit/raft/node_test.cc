@@ -112,6 +112,26 @@ TEST(RaftNode, LeaderThatHearsNobodyStepsDown) {
   EXPECT_GT(group.find_leader(), 1);
 }
 
+TEST(RaftNode, ReplacesLeaderThatHearsNobodyWithinEighteenTicks) {
+  TestGroup group = start_group(5);
+  group.is_link_blocked = [](uint32_t, uint32_t receiver) { return receiver == 1; };
+  group.run_ticks(18);
+  EXPECT_GT(group.find_leader(), 1);
+}
+
+TEST(RaftNode, RepliesThatAreNineTicksLateCauseNoElection) {
+  TestGroup group = start_group(5);
+  const uint64_t term = group.get_node(1).get_term();
+  for (int count = 0; count < 20; ++count) {
+    group.is_link_blocked = [](uint32_t, uint32_t receiver) { return receiver == 1; };
+    group.run_ticks(8);
+    group.is_link_blocked = [](uint32_t, uint32_t) { return false; };
+    group.run_ticks(2);
+  }
+  EXPECT_EQ(group.find_leader(), 1);
+  EXPECT_EQ(group.get_node(1).get_term(), term);
+}
+
 TEST(RaftNode, RestartedFollowerIsReadmittedWithoutElection) {
   TestGroup group = start_group(3);
   const uint64_t term = group.get_node(1).get_term();

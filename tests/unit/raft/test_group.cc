@@ -4,6 +4,15 @@
 #include <gtest/gtest.h>
 
 namespace ridge::raft {
+namespace {
+
+// Each call is later than the one before.
+TimePoint advance_time() {
+  static TimePoint time;
+  return time += Duration(1);
+}
+
+}  // namespace
 
 TestGroup::TestGroup(uint32_t voter_count, uint32_t node_count, uint64_t seed) : random_(seed) {
   for (uint32_t number = 1; number <= voter_count; ++number) desired.voters.push_back(make_member(number));
@@ -48,7 +57,8 @@ void TestGroup::restart_node(uint32_t number) {
   const NodeOptions options{.self = make_member(number),
                             .nonce = random_() | 1,
                             .max_message_bytes = 5 * sizeof(Entry) / 2,
-                            .max_in_flight_bytes = 7 * sizeof(Entry)};
+                            .max_in_flight_bytes = 7 * sizeof(Entry),
+                            .get_time = advance_time};
   host.node = std::make_unique<Node>(options, host.disk.snapshot, host.disk.log);
   process_node(number);
 }
@@ -96,7 +106,7 @@ void TestGroup::start_read(uint32_t number) {
   if (!node.is_leader() || node.get_log().get_position(node.get_commit_index()).term != node.get_term())
     return;
   const bool is_stale = node.get_commit_index() < committed_terms_.rbegin()->first;
-  hosts_.at(number).reads.push_back({node.get_term(), node.request_read(), is_stale});
+  hosts_.at(number).reads.push_back({node.get_term(), node.request_read(), is_stale, advance_time()});
   process_node(number);
 }
 
@@ -155,6 +165,8 @@ void TestGroup::check_node(uint32_t number) {
   if (node.is_leader()) {
     ASSERT_EQ(leaders_by_term_.try_emplace(node.get_term(), number).first->second, number)
         << "two leaders in term " << node.get_term();
+    if (last_round_times_.try_emplace(node.get_term(), node.get_last_round_time()).second)
+      check_round_times();
   }
   for (uint64_t index = node.get_applied_index(); index <= node.get_commit_index(); ++index) {
     const uint64_t term = node.get_log().get_position(index).term;
@@ -166,8 +178,18 @@ void TestGroup::check_node(uint32_t number) {
     if (node.get_confirmed_read_sequence() < read.sequence) return false;
     EXPECT_FALSE(read.is_stale) << "node " << number << " confirms a stale read";
     ++confirmed_read_count;
+    last_read_times_[read.term] = read.start_time;
+    check_round_times();
     return true;
   });
+}
+
+void TestGroup::check_round_times() const {
+  for (const auto& [term, read_time] : last_read_times_) {
+    for (auto entry = last_round_times_.upper_bound(term); entry != last_round_times_.end(); ++entry)
+      ASSERT_LT(read_time, entry->second)
+          << "the leader of term " << entry->first << " misses a read of term " << term;
+  }
 }
 
 }  // namespace ridge::raft

@@ -12,7 +12,8 @@ namespace ridge::raft {
 
 // Raft nodes with in-memory disks and a network that the test drives message by message. After every event it
 // checks that each term has one leader, that all nodes commit the same entries, and that a confirmed read
-// covers every entry that was committed before it began.
+// covers every entry that was committed before it began. No confirmed read may have begun after the last
+// round time of a later leader.
 class TestGroup {
  public:
   struct Disk {
@@ -66,6 +67,7 @@ class TestGroup {
     uint64_t term = 0;
     uint64_t sequence = 0;
     bool is_stale = false;
+    TimePoint start_time;
   };
 
   struct Host {
@@ -77,11 +79,14 @@ class TestGroup {
 
   void process_node(uint32_t number);
   void check_node(uint32_t number);
+  void check_round_times() const;
 
   std::mt19937_64 random_;
   absl::btree_map<uint32_t, Host> hosts_;
   absl::btree_map<uint64_t, uint32_t> leaders_by_term_;
-  absl::btree_map<uint64_t, uint64_t> committed_terms_;  // By index.
+  absl::btree_map<uint64_t, TimePoint> last_round_times_;  // Of the leaders, by term.
+  absl::btree_map<uint64_t, TimePoint> last_read_times_;   // When the last confirmed read began, by term.
+  absl::btree_map<uint64_t, uint64_t> committed_terms_;    // By index.
 };
 
 }  // namespace ridge::raft

@@ -1,0 +1,45 @@
+# 630. Stalls of jobs during a failure (H12)
+
+## Problem
+
+[115](115-failover-time.md) measured one library request. A system call of a mount is a chain of requests, some between shards, and each
+link found the failure for itself. `scripts/measure-stalls` showed up to 3.4 s for a metadata node, against a goal of 2 s.
+
+## The parts
+
+| Part | Before | How we knew | Change |
+| --- | --- | --- | --- |
+| The followers' detection and the election | 1.0 to 1.4 s | The code; the stall after a kill | None. A shorter timeout would cause elections on a loaded host |
+| The same if the leader can send but not receive | 1 s more: it sent heartbeats for 1 s, and only then did the timers start | 2.4 s and 3.4 s for `block-input` | 1 |
+| Each process that still caches the old leader | 1.2 s of silence from its own first call, even long after the election | 2.44 s, or twice 1.2 s, for immediate closes; 1.2 s for calls that began after the election | 2 |
+| The search | Up to 250 ms of backoff | The code | 3 |
+| The new leader's wait for the leases of mounts | 1.5 s after the election | 2.5 to 2.9 s with `--leases` | 4 |
+| A silent rack | 0.42 s for each of its servers that a write met | 0.75 to 0.82 s, and hits until the root group had marked the rack | 5 |
+
+Ancestor copies, content and range leases, quota polls and TLS handshakes were not timed separately. With the changes, the longest call is within 0.2 s of the election timeout's range or of the lease wait.
+
+## Changes
+
+1. **Overlapping timeouts.** After 5 ticks without a quorum's reply, a leader's heartbeats restart the followers' timers at 1 to 5 ticks instead of zero.
+   A follower still needs 5 of its own ticks without a heartbeat, and a leader that hears replies again resets the timers.
+2. **Evidence instead of a timeout.** While a call is overdue, its process asks one other replica, and follows that answer to a node that says that it serves the shard.
+   Only then is the call cancelled. An overloaded leader therefore loses no request, and nobody reports "no leader". The overdue age rises with the median latency, so overload starts few watches.
+3. **A replica holds a repeated `FindLeader`** until its answer changes. So neither the watch nor the search polls.
+4. **The lease wait starts at the last round.** A client extends a lease only with a reply that a quorum has confirmed, by an entry or a read round. One member of that quorum votes for the next leader.
+   So each vote says how long ago the voter last saw a round, and the new leader counts from the latest. A restart, an override and a deposed leader count as a round.
+   This needs the leases' existing bound on clock rates, now for the voters too. Nothing else uses that time.
+5. **A silent server makes its domain suspect** for 5 s. That only orders the choices within a placement group, so it divides no stripe.
+
+Rejected, by reasoning: shorter silence timeouts, which abandon the requests of a loaded leader; an election as soon as a connection is refused, which does not help the slower faults;
+and pushing leader changes to all clients, which costs messages for each idle mount.
+
+## Measurements
+
+RESULTS
+
+## Limits
+
+- A handover to the preferred leader still waits 1.5 s if mounts use leases, because the old leader's last round is recent. The first version of `--failover` met that in 2 of 200 seeds, and blamed a rack.
+  The old leader could recall its leases first. That was not built.
+- A process with only long polls on a node still needs 1.2 s of silence.
+- The load is small files at a fixed pace. Saturated disks and 2,000 mounts were not measured on real processes.
