@@ -30,6 +30,9 @@ Ancestor copies, content and range leases, quota polls and TLS handshakes were n
    This needs the leases' existing bound on clock rates, now for the voters too. Nothing else uses that time.
 5. **A silent server makes its domain suspect** for 5 s. That only orders the choices within a placement group, so it divides no stripe.
 
+**Found by `--failover`, in 1 of 600 seeds.** A leader that was cut off from its group only still told searches that it served. A lease holder's poll went back to it, and the new leader
+waited out that holder: 2.6 s. A leader that has stopped sending now denies it, and the first answer of a search stands.
+
 Rejected, by reasoning: shorter silence timeouts, which abandon the requests of a loaded leader; an election as soon as a connection is refused, which does not help the slower faults;
 and pushing leader changes to all clients, which costs messages for each idle mount.
 

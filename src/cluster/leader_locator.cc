@@ -140,7 +140,7 @@ Task<> LeaderLocator::poll_candidate(Address address, TaskGroup& tasks) {
     if (!reply) options.silence_timeout = extend_silence_timeout(options.silence_timeout);
     candidates_[address] = {true, reply ? std::nullopt : std::optional(reply.error())};
     request.known_candidates = reply ? std::move(reply->candidates) : std::vector<Address>();
-    if (reply && reply->is_leader) set_leader(address);
+    if (reply && reply->is_leader && !leader_) set_leader(address);
     add_candidates(request.known_candidates, tasks);
     if (find_rejection()) result_changed_.notify_all();
   }

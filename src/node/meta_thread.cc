@@ -191,10 +191,11 @@ class MetaThread {
   }
 
   FindLeaderReply describe_leader(ShardId shard_id) const {
-    FindLeaderReply reply{.is_leader = served_shards_.contains(shard_id),
+    const std::optional<GroupMember> leader = replica_host_->find_leader(shard_id);
+    FindLeaderReply reply{.is_leader = leader && served_shards_.contains(shard_id),
                           .is_log_stalled = replica_host_->is_log_stalled()};
     if (reply.is_leader) return reply;
-    if (const std::optional<GroupMember> leader = replica_host_->find_leader(shard_id))
+    if (leader)
       reply.candidates = {leader->address};
     else if (connection_ && to_integer(shard_id) < connection_->get_map()->shards.size())
       reply.candidates = get_replica_addresses(*connection_->get_map(), shard_id);

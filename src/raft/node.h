@@ -98,6 +98,8 @@ class Node {
   void force_sole_voter();
 
   bool is_leader() const { return role_ == Role::kLeader; }
+  // True for a leader that has stopped sending for lack of replies. It probably has a successor.
+  bool is_cut_off() const { return is_leader() && count_silent_ticks() >= kElectionTicks; }
   // Do not append entries meanwhile.
   bool is_transferring_leadership() const { return transfer_target_.has_value(); }
   bool is_recovering() const { return restart_proof_ && !restart_proof_->get_vote_floor(); }

@@ -478,7 +478,7 @@ bool ReplicaHost::is_log_stalled() const { return implementation_->is_log_stalle
 
 std::optional<GroupMember> ReplicaHost::find_leader(ShardId shard_id) const {
   Replica* replica = implementation_->find_replica(shard_id);
-  const GroupMember* leader = replica == nullptr ? nullptr : replica->get_node().find_active_leader();
+  const GroupMember* leader = replica == nullptr ? nullptr : replica->find_leader();
   return leader == nullptr ? std::nullopt : std::optional(*leader);
 }
 

@@ -66,7 +66,7 @@ GroupStatus Replica::get_status() const {
 }
 
 bool Replica::update_known_leader() {
-  const GroupMember* leader = node_.find_active_leader();
+  const GroupMember* leader = find_leader();
   const MetaNodeId leader_id = leader == nullptr ? MetaNodeId{} : leader->id;
   return std::exchange(known_leader_id_, leader_id) != leader_id;
 }

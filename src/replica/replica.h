@@ -19,7 +19,9 @@ class Replica {
   // A leader's transactions wait in memory until `end_time`.
   void pause_appends_until(TimePoint end_time) { pause_end_time_ = end_time; }
 
-  // Returns true if the active leader is not that of the last call.
+  // Returns the leader that this replica follows, or itself unless it is cut off, or null.
+  const GroupMember* find_leader() const { return node_.is_cut_off() ? nullptr : node_.find_active_leader(); }
+  // Returns true if find_leader() has changed since the last call.
   bool update_known_leader();
 
   void tick();

@@ -17,6 +17,8 @@ class LockFencing : public ClientFixture {
     RIDGE_CO_TRY(co_await start());
     client->get_namespace().set_mount_identity({.location_id = kLocationId});
     RIDGE_CO_TRY(co_await client->put_file(root_user, in_root("a"), to_chain("initial")));
+    // The put's last request, which commits its second copy, would resume a session that the test has ended.
+    RIDGE_CO_TRY(co_await wait_until_protected());
     RIDGE_CO_ASSIGN(OpenFile file, co_await client->open_file(root_user, in_root("a"), O_RDWR));
     RIDGE_CO_TRY(co_await set_lock(file, kFirstByteLock));
     co_return file;
