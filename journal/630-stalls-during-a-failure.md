@@ -16,7 +16,7 @@ link found the failure for itself. `scripts/measure-stalls` showed up to 3.4 s f
 | The new leader's wait for the leases of mounts | 1.5 s after the election | 2.5 to 2.9 s with `--leases` | 4 |
 | A silent rack | 0.42 s for each of its servers that a write met | 0.75 to 0.82 s, and hits until the root group had marked the rack | 5 |
 
-Ancestor copies, content and range leases, quota polls and TLS handshakes were not timed separately. With the changes, the longest call is within 0.2 s of the election timeout's range or of the lease wait.
+Ancestor copies, content and range leases, quota polls and TLS handshakes were not timed separately. With the changes, the longest call is within 0.4 s of the election timeout's range or of the lease wait.
 
 ## Changes
 
@@ -38,7 +38,39 @@ and pushing leader changes to all clients, which costs messages for each idle mo
 
 ## Measurements
 
-RESULTS
+The longest system call in seconds, one run for each figure, on 32 cores shared with compilers. "Before" is 17adfa2a at a load average of 51 to 71. "After" had 86 to 275,
+and its first run lacked the fix that `--failover` found. Healthy periods had calls of up to 0.2 s at a load of up to 120. The changes were not measured one by one on real processes; the planted bugs show that 1, 2 and 5 are each needed.
+
+| Metadata node | Killed | Paused | Cut off | Cannot receive | Cannot send |
+| --- | --- | --- | --- | --- | --- |
+| Default, before | 1.31 | 2.44 | 1.23 | 2.36 | 2.44 |
+| After | 1.07, 0.95 | 1.09, 1.42 | 0.86, 1.33 | 1.34, 1.36 | 1.24, 1.75 |
+| 240 shards, before | 1.48 | 2.47 | 2.47 | 3.42 | 1.32 |
+| After | 1.31, 1.42 | 1.56, 1.40 | 1.40, 1.46 | 1.63, 1.52 | 1.27, 1.35 |
+| Leases, before | 2.78 | 2.85 | 2.49 | 2.68 | 2.56 |
+| After | 1.48, 1.52 | 1.55, 1.53 | 1.54, 1.65 | 1.59, 1.79 | 1.55, 1.62 |
+| Leases and 240 shards, after | 1.48 | 1.59 | 1.53 | 1.56 | 1.53 |
+
+| Storage | Killed | Paused | Cut off | Cannot receive | Cannot send |
+| --- | --- | --- | --- | --- | --- |
+| One server, before | 0.08 | 0.45 | 0.41 | 0.43 | 0.47 |
+| After | 0.08 | 0.08 | 0.46 | 0.09 | 0.42 |
+| A rack of 4, before | 0.07 | 0.69 | 0.82 | 0.42 | 0.44 |
+| After | 0.15 | 0.44 | 0.46 | 0.46 | 0.47 |
+| A rack of 10, before, at a load of about 120 | | 0.75, 0.76, 0.82 | 0.49, 0.44, 0.44 | | |
+| After, at the same time | | 0.44, 0.47, 0.46 | 0.46, 0.47, 0.45 | | |
+
+Below 0.1 s, no write met the server. The 1.65 s with leases began 2.9 s after the fault, at a load of 216, and was not diagnosed.
+
+`fault_simulation` saturates the disks. Its longest request of any kind, in virtual seconds, with seed 1 and without that fix:
+
+| | `meta-kill` | `meta-pause` | `meta-isolate-from-group` | `meta-block-input` | `meta-block-output` | `pause` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 1.28 | 3.35 | 2.03 | 4.00 | 3.26 | 0.64 |
+| After | 1.39 | 1.34 | 1.34 | 1.48 | 1.34 | 0.70 |
+
+**Overload.** Five metadata nodes with 240 shards, 12 servers, 16 copies and 24 busy loops shared two cores for 30 s. Neither build had an election or a failed copy, in two alternating runs each.
+The CPU time of the extra task and timer in each call to a shard was not measured.
 
 ## Limits
 
