@@ -35,6 +35,8 @@ Status decide_expiry(Namespace& services, RequestContext& context, InodeId inode
                        is_file_in_use(services, inode_id) ||
                        get_expiry_time(index, *file, rule) > index.get_run_time();
   if (is_used && !RIDGE_IS_BUG_PLANTED("expiry-ignores-read")) return make_not_due_error();
+  // The removal would skip the trash.
+  RIDGE_TRY(check_metadata_space(services.shard));
   RIDGE_RECORD_BRANCH("file expired by a rule");
   index.add_counts(rule.id, {.expired_file_count = 1, .expired_bytes = inode.contents.layout.size});
   if (inode.links.size() == 1) return {};
