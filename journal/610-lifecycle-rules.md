@@ -12,7 +12,7 @@ A store of a billion files must convert each run after hours and expire it after
 | Where uses are stored | `Inode::access_time`; the group's record | The record. A store of the inode recalls its leases, and a restart read would rewrite 40 million inodes |
 | Uses in a failover | Lose the last seconds; count all files as used; commit each use; a marker for each group | The marker. Losing a use expires a file a whole delay early. Resetting all files means that a cluster with monthly failovers never expires anything |
 | The clock | Wall time; monotonic run time; the slower of the two in steps of 250 ms | The slower. It also omits shutdowns and pauses. Only the age of an existing file for a conversion comes from the wall clock, because an early conversion loses nothing |
-| Opens under a lease | Count each lease as a use; let clients report opens; give `stat` a lease without the layout | The last. With the first, a nightly `find` keeps everything. A report can be lost with its client |
+| Opens under a lease | Count each lease as a use; give `stat` a lease without the layout; let clients report opens | Reports, in the keep-alive that also ends the lease's presumed open, so none is missed. With the first, a nightly `find` keeps everything. The second (d3ba65cc) defeated the mount's prefetch: 2.6 to 3.1 ms for each small file instead of about 0.5, at a load of 80. It remains only for files that are due |
 | A release beside writers | Hold the writers, as `mirror convert` does; start the delay again | Start again. A file that is being written belongs on flash |
 | One queue or three | | Three. With one, conversions that wait for a full pool would block the expiry that frees it |
 

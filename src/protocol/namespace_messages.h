@@ -47,6 +47,9 @@ struct OpenOptions {
   // their validity. A directory gets LeaseKind::kPermissions, and kInode unless it has just changed.
   bool has_kernel_cache = false;
   bool should_watch_owner = false;  // In a read (owner_watch_messages.h). `has_kernel_cache` implies it.
+
+  // For lifecycle rules. False for stat(2), access(2) and the like.
+  bool is_use() const { return should_keep_open || chunk_limit > 0; }
 };
 
 // A tree with less room than this counts as being at its quota.

@@ -178,6 +178,8 @@ struct SessionReport {
   std::vector<InodeId> open_inode_ids;
   // For a prefix of `open_inode_ids`. A user key needs one for each open that the leader does not know.
   std::vector<uint64_t> reference_capabilities;
+  // The files that were opened or read under a lease, until a leader has answered a report with them.
+  std::vector<InodeId> used_inode_ids;
 };
 
 struct KeepAliveReply {

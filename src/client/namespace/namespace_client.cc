@@ -24,6 +24,7 @@ std::optional<InodeReply> NamespaceClient::open_leased_inode(const Credentials& 
   if (reply == nullptr) return std::nullopt;
   if (reply->attributes.type == FileType::kDirectory) return *reply;
   if (!reply->layout && (open.access != 0 || open.should_keep_open)) return std::nullopt;
+  if (open.is_use()) caller_.record_leased_use(inode_id);
   if (open.should_keep_open) {
     caller_.add_open_reference(inode_id);
     caller_.record_capabilities(*reply);

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 
+#include "base/simulation_hooks.h"
 #include "cluster/map_changes.h"
 #include "protocol/lease_messages.h"
 
@@ -256,6 +257,9 @@ SessionReport ShardCaller::make_report(ShardId shard_id, ShardSession& session) 
       report.reference_capabilities.back() = entry->second.reference_capability;
     }
   }
+  if (RIDGE_IS_BUG_PLANTED("leased-use-not-reported")) return report;
+  for (const auto& [inode_id, use_number] : session.leased_use_numbers)
+    report.used_inode_ids.push_back(inode_id);
   return report;
 }
 
@@ -304,6 +308,7 @@ Task<> ShardCaller::send_keep_alives() {
 // A failure needs no handling: the session outlasts many intervals.
 Task<> ShardCaller::send_keep_alive(Address address, KeepAliveRequest request,
                                     OrphanCountsByShard orphan_counts) {
+  const uint64_t reported_use_count = leased_use_count_;
   const Result<KeepAliveReply> reply = co_await connection_.call_node(
       address, kSessionRoute, request,
       {.timeout = 3 * kKeepAliveInterval, .silence_timeout = 2 * kKeepAliveInterval});
@@ -313,6 +318,8 @@ Task<> ShardCaller::send_keep_alive(Address address, KeepAliveRequest request,
     if (reply->timestamps[index].term == 0) continue;
     session.leader_address = address;
     session.unanswered_report_count = 0;
+    absl::erase_if(session.leased_use_numbers,
+                   [&](const auto& use) { return use.second <= reported_use_count; });
     const OrphanCounts counts = orphan_counts[request.reports[index].shard_id];
     if (reply->timestamps[index].term == request.reports[index].complete_until.term &&
         counts.reported_count > session.released_orphan_count) {

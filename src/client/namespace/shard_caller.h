@@ -78,6 +78,10 @@ class ShardCaller {
   // Reference counts the files that the keep-alives report as open. Neither call sends anything.
   void add_open_reference(InodeId inode_id);
   void remove_open_reference(InodeId inode_id);
+  // The next keep-alive reports that the file was opened or read without a request.
+  void record_leased_use(InodeId inode_id) {
+    get_shard_session(get_shard_id(inode_id)).leased_use_numbers[inode_id] = ++leased_use_count_;
+  }
   // Sends a ReportCloseRequest, unless the file is still open. If a request in progress may open it, a later
   // call for the same shard sends it. A process can end without closing its session, as the workers of
   // Python's multiprocessing do.
@@ -139,6 +143,7 @@ class ShardCaller {
     std::weak_ptr<const void> earlier_opens;
     PendingOpen new_opens = std::make_shared<char>();
     std::deque<InodeId> unreported_close_ids;
+    absl::btree_map<InodeId, uint64_t> leased_use_numbers;  // Of the last use of each file.
 
     // Orphans are the files that this client saw without a name. They count in quotas until the shard
     // learns of their close.
@@ -253,6 +258,7 @@ class ShardCaller {
   absl::btree_map<InodeId, FileCapabilities> open_capabilities_;
   std::set<InodeId> open_orphan_ids_;
   uint64_t close_report_count_ = 0;
+  uint64_t leased_use_count_ = 0;
   // The sums over all shards.
   uint64_t closed_orphan_count_ = 0;
   uint64_t released_orphan_count_ = 0;

@@ -32,7 +32,8 @@ class RuleScheduler::GroupUpdate {
   GroupUpdate(RuleScheduler& owner, const PathMap& paths, LifecycleQueue queue)
       : owner_(owner), paths_(paths), queue_(queue) {}
 
-  std::vector<DueAction> apply_to(LifecycleGroup& group, std::span<const Inode> inodes) {
+  std::vector<DueAction> apply_to(InodeGroupId group_id, LifecycleGroup& group,
+                                  std::span<const Inode> inodes) {
     for (const Inode& inode : inodes) add_file(inode, group.find_file(get_group_offset(inode.id)));
     // A group must not lose its turn in another queue.
     const auto keep_earlier_time = [](std::optional<RunTime>& new_time, std::optional<RunTime> old_time) {
@@ -42,6 +43,7 @@ class RuleScheduler::GroupUpdate {
       keep_earlier_time(new_group_.conversion_time, group.conversion_time);
     if (queue_ != LifecycleQueue::kExpiries) keep_earlier_time(new_group_.expiry_time, group.expiry_time);
     group = std::move(new_group_);
+    owner_.index_.get_uses().set_awaiting_files(group_id, awaiting_offsets_);
     return std::move(actions_);
   }
 
@@ -99,15 +101,17 @@ class RuleScheduler::GroupUpdate {
     return due_time <= now_;
   }
 
-  bool schedule_expiry(const Inode& inode, const Link& link, const LifecycleRule& rule, TrackedFile& file) {
-    // A session's last use is recorded when it closes the file. Before the first reports to a new leader, any
-    // file may be open, which only postpones the expiry.
-    if (owner_.shard_.get_opens().is_open(inode.id)) file.use_time = now_;
+  bool schedule_expiry(const Inode& inode, const Link& link, const LifecycleRule& rule,
+                       const TrackedFile& file) {
     const RunTime due_time = get_expiry_time(owner_.index_, file, rule);
     schedule_visit(new_group_.expiry_time, due_time, *rule.actions.expiry_delay, LifecycleQueue::kExpiries);
     if (due_time > now_) return false;
-    if (queue_ == LifecycleQueue::kExpiries && !is_file_in_use(owner_.services_, inode.id))
-      add_action(inode, link, rule);
+    const bool is_in_use = is_file_in_use(owner_.services_, inode.id);
+    awaiting_offsets_[file.offset] = is_in_use || owner_.index_.get_uses().is_awaiting_expiry(inode.id);
+    // The holder's next reports then tell whether it has used the file.
+    LeaseTable& leases = owner_.shard_.get_leases();
+    if (leases.allows_leased_open(inode.id)) leases.recall_leases({inode.id});
+    if (queue_ == LifecycleQueue::kExpiries && !is_in_use) add_action(inode, link, rule);
     return true;
   }
 
@@ -133,6 +137,7 @@ class RuleScheduler::GroupUpdate {
   const LifecycleQueue queue_;
   const RunTime now_ = owner_.index_.get_run_time();
   LifecycleGroup new_group_;
+  FileUseTable::OffsetSet awaiting_offsets_;
   std::vector<DueAction> actions_;
 };
 
@@ -248,7 +253,7 @@ Task<std::vector<RuleScheduler::DueAction>> RuleScheduler::update_group(InodeGro
       if (directory_ids.empty()) {
         std::vector<DueAction> actions;
         index_.update_group(*transaction, group_id, [&](LifecycleGroup& group) {
-          actions = GroupUpdate(*this, paths, queue).apply_to(group, inodes);
+          actions = GroupUpdate(*this, paths, queue).apply_to(group_id, group, inodes);
         });
         co_return actions;
       }

@@ -22,17 +22,13 @@ FileUseTable::FileUseTable(Transaction& transaction) {
               });
 }
 
-bool FileUseTable::is_tracked(Transaction& transaction, InodeId inode_id) const {
-  return is_enabled_ &&
-         transaction.get(make_group_key(ExtendedKey::kLifecycleGroup, get_inode_group(inode_id)));
-}
-
 void FileUseTable::record_use(Transaction& transaction, InodeId inode_id) {
   if (!is_enabled_) return;
   const InodeGroupId group_id = get_inode_group(inode_id);
   std::string key = make_group_key(ExtendedKey::kLifecycleUse, group_id);
   if (!transaction.get(key)) {
-    if (!is_tracked(transaction, inode_id)) return;
+    // A file without a record gets a use time that is later than this transaction.
+    if (!transaction.get(make_group_key(ExtendedKey::kLifecycleGroup, group_id))) return;
     transaction.put(std::move(key), {});
   }
   groups_[group_id].offsets.set(get_group_offset(inode_id));
@@ -48,6 +44,18 @@ void FileUseTable::record_use(InodeId inode_id) {
 bool FileUseTable::has_use(InodeId inode_id) const {
   const auto entry = groups_.find(get_inode_group(inode_id));
   return entry != groups_.end() && entry->second.offsets[get_group_offset(inode_id)];
+}
+
+bool FileUseTable::is_awaiting_expiry(InodeId inode_id) const {
+  const auto entry = awaiting_offsets_.find(get_inode_group(inode_id));
+  return entry != awaiting_offsets_.end() && entry->second[get_group_offset(inode_id)];
+}
+
+void FileUseTable::set_awaiting_files(InodeGroupId group_id, OffsetSet offsets) {
+  if (offsets.any())
+    awaiting_offsets_[group_id] = offsets;
+  else
+    awaiting_offsets_.erase(group_id);
 }
 
 FileUseTable::OffsetSet FileUseTable::take_uses(Transaction& transaction, InodeGroupId group_id) {

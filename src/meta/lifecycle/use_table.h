@@ -36,13 +36,15 @@ class FileUseTable {
 
   // While no rule has an expiry, it records nothing.
   void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
-  // False if the file has no use time yet. It then gets one that is later than this transaction.
-  bool is_tracked(Transaction& transaction, InodeId inode_id) const;
   // The transaction's reply follows the commit of the marker.
   void record_use(Transaction& transaction, InodeId inode_id);
   // The next log entry has the marker. It may be called inside or outside a transaction.
   void record_use(InodeId inode_id);
   bool has_use(InodeId inode_id) const;
+
+  // True for a file that is due, but was open or leased. It gets no lease under which it could be opened.
+  bool is_awaiting_expiry(InodeId inode_id) const;
+  void set_awaiting_files(InodeGroupId group_id, OffsetSet offsets);
 
   // Forgets the group's uses, which the caller stores in this transaction.
   OffsetSet take_uses(Transaction& transaction, InodeGroupId group_id);
@@ -58,6 +60,7 @@ class FileUseTable {
 
   bool is_enabled_ = false;
   absl::btree_map<InodeGroupId, GroupUses> groups_;
+  absl::btree_map<InodeGroupId, OffsetSet> awaiting_offsets_;
   std::vector<InodeGroupId> unmarked_group_ids_;
 };
 

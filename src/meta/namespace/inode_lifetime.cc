@@ -95,9 +95,11 @@ InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_loc
       [this](SessionId session_id, InodeId inode_id, std::optional<TimePoint> last_use_time) {
         shard_.get_file_reads().record_read(inode_id, session_id);
         if (!last_use_time) return;
-        shard_.get_lifecycle().get_uses().record_use(inode_id);
         const SessionTable::Session* session = shard_.get_sessions().find_active(session_id);
-        if (session == nullptr || !session->keeps_files_open) return;
+        if (session == nullptr || !session->keeps_files_open)
+          return shard_.get_lifecycle().get_uses().record_use(inode_id);
+        if (!shard_.get_opens().has_open(inode_id, session_id))
+          presumed_opens_.insert_open(inode_id, session_id);
         record_open(session_id, inode_id, *last_use_time);
         shard_.get_leases().get_contents().add_page_lease(inode_id, session_id);
       });
@@ -129,6 +131,7 @@ void InodeLifetime::record_open(SessionId session_id, InodeId inode_id, TimePoin
 
 void InodeLifetime::record_open(RequestContext& context, InodeId inode_id, const OpenOptions& open) {
   record_open(context.session_id, inode_id, get_time());
+  presumed_opens_.erase_open(inode_id, context.session_id);
   shard_.get_leases().get_contents().add_page_lease(inode_id, context.session_id);
   // A mount's range lease then needs no log write of its own.
   stored_opens_.store_open(context.transaction, context.session_id, inode_id,
@@ -200,10 +203,16 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
       stored_opens_.store_open(*BackgroundTransaction(leadership), session_id, inode_id,
                                OpenState::kReadOnly);
     record_open(session_id, inode_id, end_time);
+    presumed_opens_.erase_open(inode_id, session_id);
     if (orphan_ids_.contains(inode_id) && !orphan_holders_.has_open(inode_id, session_id)) {
       orphan_holders_.insert_open(inode_id, session_id);
       store_orphan(*BackgroundTransaction(leadership), inode_id);
     }
+  }
+  for (const InodeId inode_id : report.used_inode_ids) {
+    if (shard_.get_opens().has_open(inode_id, session_id) ||
+        shard_.get_leases().has_lease(session_id, {inode_id}))
+      shard_.get_lifecycle().get_uses().record_use(inode_id);
   }
   // Otherwise a user key could keep every unlinked file, by never completing its report to a new leader.
   if (!is_of_this_term && caller.is_user_key &&
@@ -222,7 +231,10 @@ void InodeLifetime::release_opens_before(SessionId session_id, TimePoint end_tim
     const auto& [inode_id, open_time] = entry;
     if (open_time >= end_time) return false;
     opens.erase_open(inode_id, session_id);
-    shard_.get_lifecycle().get_uses().record_use(inode_id);
+    // A report has named any use under the lease. A session that ends may not have sent one.
+    if (!presumed_opens_.has_open(inode_id, session_id) || end_time == TimePoint::max())
+      shard_.get_lifecycle().get_uses().record_use(inode_id);
+    presumed_opens_.erase_open(inode_id, session_id);
     shard_.get_leases().get_contents().remove_page_lease(inode_id, session_id);
     // A mapping is read without requests. Only a session that has the file open can have buffered writes.
     if (opens.is_open(inode_id)) shard_.get_file_reads().record_read(inode_id, session_id);

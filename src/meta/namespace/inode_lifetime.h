@@ -90,6 +90,7 @@ class InodeLifetime {
   absl::btree_map<SessionId, TimePoint> retention_end_times_;
   absl::flat_hash_map<SessionId, std::vector<InodeId>> stored_open_ids_;  // As of store_open_files().
   Condition retention_added_;
+  OpenTable presumed_opens_;   // The opens for which the end of a lease is the only evidence.
   OpenTable reported_closes_;  // The opens that an expired session does not retain.
   OpenTable orphan_holders_;   // The opens that are stored in the records of the orphans.
   absl::btree_set<InodeId> orphan_ids_;

@@ -20,9 +20,6 @@ bool can_lease_directory(Shard& shard, const Caller& caller, const Inode& direct
   return check_entries_unlocked(shard, directory.id) || !shard.get_intent_locks().take_wait_request();
 }
 
-// False for stat(2), access(2) and the like.
-bool is_use(const OpenOptions& open) { return open.should_keep_open || open.chunk_limit > 0; }
-
 std::optional<LeaseGrant> lease_inode(Shard& shard, RequestContext& context, const Inode& inode,
                                       const OpenOptions& open, bool allows_open) {
   if (!open.should_lease || (open.access & kWriteAccess) != 0) return std::nullopt;
@@ -55,10 +52,9 @@ Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, 
   // Other shards read only owners and parents, possibly for the transaction that holds the lock.
   if (context.session_id != SessionId{})
     RIDGE_TRY(check_directory_attributes(services.shard, inode, last_lock_sequence));
-  // A lease with a layout would hide the opens of a file that can expire, so only an open gets one.
+  // Repeated stat(2) calls must not keep a file from expiring.
   const bool allows_open =
-      !open.should_lease || is_use(open) || inode.type != FileType::kRegular ||
-      !services.shard.get_lifecycle().get_uses().is_tracked(context.transaction, inode_id);
+      open.is_use() || !services.shard.get_lifecycle().get_uses().is_awaiting_expiry(inode_id);
   if (!allows_open && open.access != 0) open.should_lease = false;
   const std::optional<LeaseGrant> lease = lease_inode(services.shard, context, inode, open, allows_open);
   if (lease && allows_open && inode.type == FileType::kRegular &&
@@ -66,9 +62,10 @@ Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, 
     RIDGE_TRY(services.lifetime.register_session(context));
     services.lifetime.record_lease(context, inode_id);
     open.access |= kReadAccess;
-    open.chunk_limit = std::max(open.chunk_limit, 1U);
   }
   InodeReply reply = open_inode(services, context, inode, open);
+  if (lease && reply.layout && (open.access & kReadAccess) != 0 && open.chunk_limit == 0)
+    reply.chunks = services.files.list_chunks(context.transaction, inode, 1);
   reply.lease = lease;
   reply.has_no_xattrs =
       lease && inode.xattr_list_size == 0 && inode.acl_entries.empty() && !inode.default_acl;
@@ -98,7 +95,7 @@ InodeReply open_inode(Namespace& services, RequestContext& context, const Inode&
   InodeReply reply{.attributes = get_attributes(inode), .symlink_target = inode.symlink_target};
   if (inode.type != FileType::kRegular) return reply;
   services.shard.get_file_reads().record_read(inode.id, context.session_id);
-  if (is_use(open)) services.shard.get_lifecycle().get_uses().record_use(context.transaction, inode.id);
+  if (open.is_use()) services.shard.get_lifecycle().get_uses().record_use(context.transaction, inode.id);
   if (open.should_keep_open) services.lifetime.record_open(context, inode.id, open);
   if (open.should_lease_whole_file && open.should_keep_open && (open.access & kWriteAccess) != 0) {
     // An empty range conflicts with no lease.

@@ -199,6 +199,7 @@ ridge_add_planted_bug_test(trash-restore-ignores-quota "quota overshoot by a res
 # Lifecycle rules.
 ridge_add_planted_bug_test(expiry-ignores-read "early expiry" --lifecycle)
 ridge_add_planted_bug_test(expiry-trusts-wall-clock "early expiry" --lifecycle)
+ridge_add_planted_bug_test(leased-use-not-reported "early expiry" --lifecycle)
 ridge_add_planted_bug_test(release-ignores-rewrite "stale read" --lifecycle)
 ridge_add_planted_bug_test(restore-keeps-use-times "early expiry" --lifecycle)
 ridge_add_planted_bug_test(rule-misses-moved-tree "no convergence" --lifecycle)

@@ -175,7 +175,7 @@ class LifecycleCheck {
       File file{{expiring_id_, fmt::format("{}-{}", name, index)}};
       TimePoint use_time = get_time();
       co_await write_file(file);
-      Client& client = draw_boolean(0.3) ? *lease_client_ : *client_;
+      Client& client = draw_boolean(0.5) ? *lease_client_ : *client_;
       if (draw_boolean(0.2)) co_await hold_file_open(file, client, use_time);
       do {
         if (!is_running()) co_return;
