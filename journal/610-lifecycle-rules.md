@@ -23,3 +23,26 @@ A store of a billion files must convert each run after hours and expire it after
 - No workload found a planted bug that omits the path from an expiry, because the rename is slower than the expiry. Only `tree-step-ignores-path` tests that mechanism.
 
 ## Measurements
+
+All ran on one machine with 32 cores at a load of 45 to 100, with the data in memory. Each row alternated its two cases.
+
+| Case | Without a rule | With one |
+| --- | --- | --- |
+| `cp -r` of 100,000 files of 4 KB, 16 shards, s | 8.26, 7.92, 8.92, 8.96, 8.92 | 8.34, 8.49, 8.39, 8.49, 8.52 |
+| The metadata nodes' CPU during it, s | 3.13, 3.17, 3.25, 3.22, 3.56 | 3.10, 3.29, 3.27, 3.51, 3.53 |
+| `cp -r` of 10,000 such files out of the store, s | 1.71, 1.37, 1.24 | 1.35, 1.39, 1.28 |
+| A small file through a mount, ms | 9.2, 8.3, 8.7 | 9.5, 9.4, 8.4 |
+| The same with `-o leases`, ms | 0.41, 0.38, 0.43 | 0.29, 0.51, 0.44 |
+
+The burst's rule had a delay of an hour, so its groups were visited after the burst. The read rows compare two directories of one cluster.
+
+`scripts/compressed-day` at d3ba65cc: 24 cycles of 5,000 files (250 MB) from 2 mirrors on 4 servers to 4+2 on 7, with a conversion after 2 s and an expiry after 30 s.
+It took 212 s. No byte was wrong, `fsck` was clean, all 120,000 files were converted and expired, and the 20 that a reader used stayed.
+
+| Step | First | Last | Range |
+| --- | --- | --- | --- |
+| Burst, s | 0.93 | 0.59 | 0.56 to 1.21 |
+| Restart read, s | 1.08 | 0.95 | 0.79 to 2.48 |
+| From the end of that read until the run is on disks, s | 4.3 | 4.7 | 2.5 to 5.2 |
+
+The last burst took 0.64 times the first, and the slowest 1.30 times. The machine's load changed more than the store did.

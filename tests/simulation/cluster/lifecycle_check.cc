@@ -47,7 +47,7 @@ class LifecycleCheck {
     co_await tasks.join();
     if (testing::Test::HasFailure()) co_return;
     CO_ASSERT_OK(co_await cluster_.wait_until_ready());
-    if (draw_boolean(0.3)) co_await check_failover();
+    if (draw_boolean(0.6)) co_await check_late_read();
     if (draw_boolean(0.3)) co_await check_restore();
     co_await check_convergence();
     CO_ASSERT_ASSIGN(const CheckReport report,
@@ -274,21 +274,23 @@ class LifecycleCheck {
     }
   }
 
-  // The file's leader crashes just after the only read. The delay is far longer than a failover.
-  Task<> check_failover() {
+  // The file's leader may crash just after the only read. The delay is far longer than a failover or a lease.
+  Task<> check_late_read() {
     constexpr Duration kLongDelay = 40s;
-    File file{{co_await make_directory(kRootInode, "failover"), "file"}};
+    File file{{co_await make_directory(kRootInode, "late"), "file"}};
     co_await set_rule(file.link.directory_id, {.expiry_delay = kLongDelay});
     co_await write_file(file);
     co_await sleep_for(kLongDelay - 5s);
     CO_ASSERT_ASSIGN(const std::string name,
                      co_await cluster_.find_leader_name(get_shard_id(file.link.directory_id)));
     TimePoint use_time = TimePoint::min();
-    co_await use_file(file, *client_, use_time);
-    cluster_.get_host(name).crash();
-    cluster_.start_node(name);
+    co_await use_file(file, draw_boolean(0.5) ? *lease_client_ : *client_, use_time);
+    if (draw_boolean(0.5)) {
+      cluster_.get_host(name).crash();
+      cluster_.start_node(name);
+    }
     co_await wait_for_expiry(file);
-    EXPECT_TRUE(get_time() >= use_time + kLongDelay) << "early expiry after a failover";
+    EXPECT_TRUE(get_time() >= use_time + kLongDelay) << "early expiry after a late read";
     CO_ASSERT_OK(co_await cluster_.wait_until_ready());
   }
 
