@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kConversionDelay = 1s;
 constexpr Duration kExpiryDelay = 8s;
+constexpr Duration kLongDelay = 60s;  // Far longer than a failover, a lease or a session's timeout.
 constexpr Duration kWorkloadTime = 40s;
 constexpr Duration kConvergenceTimeout = 300s;
 constexpr Geometry kGeometry{2, 1};
@@ -274,13 +275,17 @@ class LifecycleCheck {
     }
   }
 
-  // The file's leader may crash just after the only read. The delay is far longer than a failover or a lease.
-  Task<> check_late_read() {
-    constexpr Duration kLongDelay = 40s;
-    File file{{co_await make_directory(kRootInode, "late"), "file"}};
+  Task<File> write_nearly_due_file(std::string directory_name) {
+    File file{{co_await make_directory(kRootInode, std::move(directory_name)), "file"}};
     co_await set_rule(file.link.directory_id, {.expiry_delay = kLongDelay});
     co_await write_file(file);
     co_await sleep_for(kLongDelay - 5s);
+    co_return file;
+  }
+
+  // The file's leader may crash just after the only read.
+  Task<> check_late_read() {
+    const File file = co_await write_nearly_due_file("late");
     CO_ASSERT_ASSIGN(const std::string name,
                      co_await cluster_.find_leader_name(get_shard_id(file.link.directory_id)));
     TimePoint use_time = TimePoint::min();
@@ -296,22 +301,18 @@ class LifecycleCheck {
 
   // The backup does not have the last use of a file that it shows as nearly due.
   Task<> check_restore() {
-    File file{{expiring_id_, "restored"}};
     CO_ASSERT_OK(co_await get_runtime().get_file_system().create_directories("/backups"));
-    co_await write_file(file);
-    co_await sleep_for(kExpiryDelay - 2s);
+    const File file = co_await write_nearly_due_file("restored");
     CO_ASSERT_OK(co_await create_backup(client_->get_connection(), kBackupPath));
     TimePoint use_time = TimePoint::min();
     co_await use_file(file, *client_, use_time);
     client_.reset();
     lease_client_.reset();
-    const TimePoint restore_time = get_time();
     co_await restore_metadata(cluster_, {kBackupPath});
     CO_ASSERT_OK(co_await cluster_.wait_until_ready()) << "no convergence after a restore";
     co_await connect_clients();
     co_await wait_for_expiry(file);
-    if (use_time != TimePoint::min())
-      EXPECT_GE(get_time() - restore_time, kExpiryDelay) << "early expiry after a restore";
+    EXPECT_TRUE(get_time() >= use_time + kLongDelay) << "early expiry after a restore";
     increment_counter("check: rules after a restore");
   }
 
