@@ -9,6 +9,8 @@ constexpr uint64_t kInitialWindowBytes = 3 * kMiB;
 constexpr uint64_t kWindowGrowthDivisor = 4;
 // Redundancy up to this share of the data is stored even on saturated disks and links. It covers 8+3 parity.
 constexpr uint64_t kUnconditionalSharePercent = 38;
+// Storing this much costs a saturated server less than the requests of a later resync.
+constexpr uint64_t kMaxUndeferredBytes = 4 * kKiB;
 
 bool is_unconditional(uint64_t byte_count, uint64_t redundancy_bytes) {
   return 100 * redundancy_bytes <= kUnconditionalSharePercent * byte_count;
@@ -42,6 +44,7 @@ RedundancyTiming WritePlanner::choose_background_timing(const FileLayout& layout
   // A patch cannot update a stale copy, and the servers merge the patches of a busy file before they encode
   // them.
   if (has_stale_mirror(layout) && !is_whole_chunk(layout, chunk_data)) return RedundancyTiming::kByServers;
+  if (redundancy_bytes <= kMaxUndeferredBytes) return RedundancyTiming::kWithFirstCopy;
   if (!disks_.is_current()) return RedundancyTiming::kAfterFirstCopy;
   return can_store_now(redundancy_bytes) ? RedundancyTiming::kWithFirstCopy : RedundancyTiming::kByServers;
 }
