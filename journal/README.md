@@ -222,6 +222,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [364](364-small-file-cpu.md) The CPU time of a burst, and one fast server
 - [600](600-checkpoint-runs.md) Checkpoint runs of bd50131b and 8d5bd20
 - [601](601-earlier-figures.md) Figures of 0.3.0 and 0.4.0
+- [602](602-forty-million-files.md) 40 million files, on one machine and on separate ones
 - [620](620-commands-without-a-key.md) Commands without a key
 
 ## Simulation and independent checks

@@ -200,7 +200,12 @@ class ClusterConnection::Implementation {
     // The changes since an older epoch also apply to a map that another fetch has advanced meanwhile.
     if (reply.changes.epoch <= map_->epoch && map_->epoch > 0) co_return {};
     RIDGE_CO_ASSIGN(ClusterMap map, apply_map_changes(*map_, std::move(reply.changes)));
-    map_ = std::make_shared<const ClusterMap>(std::move(map));
+    const auto previous_map = std::exchange(map_, std::make_shared<const ClusterMap>(std::move(map)));
+    // Callers with short timeouts cancel their calls before the node's silence is noticed.
+    for (const MetaNodeInfo& previous_node : previous_map->meta_nodes) {
+      const MetaNodeInfo* node = find_meta_node(*map_, previous_node.address);
+      if (previous_node.is_up && node != nullptr && !node->is_up) forget_leaders_on_node(node->address);
+    }
     settings_ = reply.settings;
     revoked_key_ids_.insert(revoked_key_ids_.end(), reply.revoked_key_ids.begin(),
                             reply.revoked_key_ids.end());

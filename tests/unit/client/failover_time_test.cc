@@ -62,6 +62,27 @@ SIMULATION_TEST_F(FailoverTime, PausedLeader) {
   co_await expect_max_latency(&SimulatedHost::pause, true, 3s);
 }
 
+SIMULATION_TEST_F(FailoverTime, CallsWithShortTimeoutsLeaveASilentLeader) {
+  CO_ASSERT_OK(co_await start());
+  ClusterConnection& connection = other_client->get_connection();
+  // The long poll of the cluster map would notice the silence of the root group's leader.
+  CO_ASSERT_ASSIGN(const std::string root_leader_name, co_await cluster.find_leader_name(kRootShard));
+  ShardId shard_id = kRootShard;
+  std::string leader_name = root_leader_name;
+  while (leader_name == root_leader_name) {
+    shard_id = ShardId{to_integer(shard_id) + 1};
+    CO_ASSERT_ASSIGN(leader_name, co_await cluster.find_leader_name(shard_id));
+  }
+  const GetInodeRequest request{.inode_id = make_inode_id(shard_id, 999)};
+  EXPECT_ERROR(co_await connection.call_shard(shard_id, request), ErrorCode::kStaleHandle);
+  cluster.get_host(leader_name).pause();
+  for (int attempt = 0; attempt < 30; ++attempt) {
+    co_await sleep_for(1s);
+    if (co_await with_timeout(100ms, connection.call_shard(shard_id, request))) co_return;
+  }
+  ADD_FAILURE() << "every call went to the silent node";
+}
+
 SIMULATION_TEST_F(FailoverTime, ShortTimeoutsDoNotFailRequestsOnASlowNetwork) {
   CO_ASSERT_OK(co_await start());
   simulator.get_network().set_latency({200ms, 220ms});
