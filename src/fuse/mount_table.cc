@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
 #include <fstream>
 #include <set>
 #include <sstream>
@@ -18,7 +19,7 @@ namespace ridge {
 namespace {
 
 // The descriptor of a view keeps the mounts of its namespace alive, also after its last process has ended.
-constexpr Duration kViewLifetime = 1s;
+constexpr Duration kUnusedViewLifetime = 1s;
 constexpr size_t kMaxViewCount = 128;
 
 // The format is that of proc_pid_mountinfo(5).
@@ -63,6 +64,7 @@ const std::vector<MountPoint>* MountPointTable::list_mount_points(pid_t thread_i
   if (!root) return nullptr;
   if (const auto view = views_.find(*root); view != views_.end()) {
     pollfd change{.fd = view->second.change_monitor.get(), .events = POLLPRI};
+    view->second.is_used = true;
     if (::poll(&change, 1, 0) == 0) return &view->second.mount_points;
     views_.erase(view);
   }
@@ -72,13 +74,20 @@ const std::vector<MountPoint>* MountPointTable::list_mount_points(pid_t thread_i
             read_mount_points(table_path, device_id_)};
   // Another thread can change the root that both share.
   if (!view.change_monitor.is_valid() || identify_directory(root_path) != root) return nullptr;
-  if (expiry_task_.size() == 0) expiry_task_.spawn(erase_views_later());
+  if (expiry_task_.size() == 0) expiry_task_.spawn(erase_unused_views());
   return &views_.emplace(*root, std::move(view)).first->second.mount_points;
 }
 
-Task<> MountPointTable::erase_views_later() {
-  co_await sleep_for(kViewLifetime);
-  views_.clear();
+// The view of this process's own root stays, because the process keeps that namespace alive anyway.
+Task<> MountPointTable::erase_unused_views() {
+  const std::optional<DirectoryIdentity> own_root = identify_directory("/");
+  do {
+    co_await sleep_for(kUnusedViewLifetime);
+    for (auto view = views_.begin(); view != views_.end();) {
+      const bool is_kept = std::exchange(view->second.is_used, false) || view->first == own_root;
+      view = is_kept ? std::next(view) : views_.erase(view);
+    }
+  } while (std::ranges::any_of(views_, [&](const auto& view) { return view.first != own_root; }));
 }
 
 }  // namespace ridge

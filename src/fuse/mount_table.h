@@ -42,9 +42,10 @@ class MountPointTable {
   struct View {
     UniqueDescriptor change_monitor;
     std::vector<MountPoint> mount_points;
+    bool is_used = false;  // Since its creation, or the last pass of erase_unused_views().
   };
 
-  Task<> erase_views_later();
+  Task<> erase_unused_views();
 
   const dev_t device_id_;
   // By the root directory. Each mount namespace has its own mount ids.
