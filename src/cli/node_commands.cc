@@ -86,11 +86,11 @@ BackgroundTaskFactory make_monitor(const NodeConfig& config, const NodeOptions& 
 // threads and short peaks do not count.
 Duration get_round_interval() {
   constexpr int kIgnoredThreadCount = 16;
-  constexpr double kMaxQueueLength = 1;
-  constexpr Duration kMaxInterval = 4ms;
+  constexpr double kMaxQueueLength = 10;
+  constexpr Duration kIntervalPerQueuedThread = 4ms;
   thread_local HostLoad host_load(20ms);
   const double queue_length = std::min(host_load.get_queue_length(kIgnoredThreadCount), kMaxQueueLength);
-  return std::chrono::duration_cast<Duration>(kMaxInterval * queue_length);
+  return std::chrono::duration_cast<Duration>(kIntervalPerQueuedThread * queue_length);
 }
 
 Result<ExitCode> run_meta(const GlobalOptions& global, const NodeArguments& arguments) {

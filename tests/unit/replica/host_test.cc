@@ -1,3 +1,4 @@
+#include "replica/round_pacer.h"
 #include "unit/replica/counter_cluster.h"
 
 namespace ridge {
@@ -49,7 +50,7 @@ SIMULATION_TEST_F(ReplicaHostTest, ReplacesPausedLeaderQuickly) {
 }
 
 SIMULATION_TEST_F(ReplicaHostTest, PacedRoundsCarryAllWaitingRequests) {
-  static constexpr Duration kInterval = 20ms;
+  static constexpr Duration kInterval = RoundPacer::kMaxLoneInterval;
   cluster.options.get_round_interval = [] { return kInterval; };
   co_await start_cluster(3);
   uint64_t value = 1;
