@@ -6,6 +6,9 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxCallerCount = 32;
+// Each of a caller's steps waits for the threads that are queued for its CPU, so the delay grows with them.
+constexpr Duration kDelayPerQueuedThread = 20ms;
+constexpr double kMaxQueueLength = 5;
 // Round trips vary widely on a busy host.
 constexpr int kTimeoutRoundTripCount = 32;
 constexpr int kAveragedRoundTripCount = 32;
@@ -29,7 +32,7 @@ void RequestBatcher::record_request(const fuse_in_header& header) {
     const Duration pause = now - caller.event_time;
     const bool is_path_walk = caller.opcode == FUSE_LOOKUP && header.opcode == FUSE_GETATTR;
     if (is_path_walk)
-      mean_round_trip_ += (std::min(pause, kMaxDelay) - mean_round_trip_) / kAveragedRoundTripCount;
+      mean_round_trip_ += (std::min(pause, get_max_delay()) - mean_round_trip_) / kAveragedRoundTripCount;
     caller.pause_opcodes &= ~get_opcode_bit(caller.opcode);
     if (pause > get_timeout() && !is_path_walk) caller.pause_opcodes |= get_opcode_bit(caller.opcode);
   }
@@ -49,6 +52,11 @@ void RequestBatcher::record_reply(const fuse_out_header& header) {
   record_transfer(header.len, caller->event_time);
 }
 
+Duration RequestBatcher::get_max_delay() const {
+  return std::chrono::duration_cast<Duration>(kDelayPerQueuedThread *
+                                              std::clamp(get_queue_length_(), 1.0, kMaxQueueLength));
+}
+
 TimePoint RequestBatcher::get_open_time() {
   TimePoint last_request_time = TimePoint::min();
   TimePoint last_reply_time = TimePoint::min();
@@ -61,9 +69,9 @@ TimePoint RequestBatcher::get_open_time() {
     }
   }
   // The first term keeps the gate open for a lone caller.
-  const TimePoint open_time = std::min(last_request_time + kMaxDelay, last_reply_time + get_timeout());
+  const TimePoint open_time = std::min(last_request_time + get_max_delay(), last_reply_time + get_timeout());
   const TimePoint now = get_time();
-  return now < open_time && now >= stream_end_time_ && is_host_busy_() ? open_time : TimePoint::min();
+  return now < open_time && now >= stream_end_time_ && get_queue_length_() > 0 ? open_time : TimePoint::min();
 }
 
 RequestBatcher::Caller& RequestBatcher::find_or_add_caller(uint32_t thread_id) {
@@ -78,7 +86,7 @@ void RequestBatcher::record_transfer(size_t byte_count, TimePoint now) {
 }
 
 Duration RequestBatcher::get_timeout() const {
-  return std::min(kTimeoutRoundTripCount * mean_round_trip_, kMaxDelay);
+  return std::min(kTimeoutRoundTripCount * mean_round_trip_, get_max_delay());
 }
 
 }  // namespace ridge

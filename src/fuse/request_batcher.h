@@ -14,8 +14,11 @@ namespace ridge {
 // rounds of Raft (journal/510-batching-on-busy-hosts.md).
 class RequestBatcher final : public SendGate {
  public:
-  explicit RequestBatcher(std::function<bool()> is_host_busy) : is_host_busy_(std::move(is_host_busy)) {}
+  // `get_queue_length` is like that of HostLoad.
+  explicit RequestBatcher(std::function<double()> get_queue_length)
+      : get_queue_length_(std::move(get_queue_length)) {}
 
+  Duration get_max_delay() const override;
   void record_request(const fuse_in_header& header);
   void record_reply(const fuse_out_header& header);
 
@@ -34,7 +37,7 @@ class RequestBatcher final : public SendGate {
   void record_transfer(size_t byte_count, TimePoint now);
   Duration get_timeout() const;
 
-  std::function<bool()> is_host_busy_;
+  std::function<double()> get_queue_length_;
   std::vector<Caller> callers_;
   Duration mean_round_trip_{};  // From a reply to the next request of the same system call.
   TimePoint stream_end_time_ = TimePoint::min();

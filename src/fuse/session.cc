@@ -16,6 +16,7 @@
 #include "fuse/isolated_thread.h"
 #include "fuse/operation_table.h"
 #include "fuse/system_call.h"
+#include "runtime/real/cpu_binder.h"
 #include "runtime/real/real_runtime.h"
 #include "vfs/kernel_channel.h"
 
@@ -23,6 +24,8 @@ namespace ridge {
 namespace {
 
 constexpr Duration kLoadSampleInterval = 20ms;
+// Of HostLoad::get_queue_length(). A host with one busy rank on each CPU stays below it.
+constexpr double kMinBindingQueueLength = 1;
 constexpr unsigned kMaxBackgroundRequestCount = 1024;
 constexpr int kMaxRequestsPerIteration = 64;
 
@@ -39,6 +42,17 @@ std::array<iovec, 3> replace_word(iovec message, size_t offset, char* word) {
   return {{{message.iov_base, offset},
            {word, sizeof(uint32_t)},
            {static_cast<char*>(message.iov_base) + end_offset, message.iov_len - end_offset}}};
+}
+
+// The kernel pins the pages of each vector separately, which costs more than the copy of a small message.
+ssize_t write_message(int descriptor, std::span<const iovec> vectors) {
+  std::array<char, 256> bytes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  const size_t size = static_cast<const fuse_out_header*>(vectors[0].iov_base)->len;
+  if (size > bytes.size()) return ::writev(descriptor, vectors.data(), static_cast<int>(vectors.size()));
+  char* end = bytes.data();
+  for (const iovec& vector : vectors)
+    end = std::copy_n(static_cast<const char*>(vector.iov_base), vector.iov_len, end);
+  return ::write(descriptor, bytes.data(), size);
 }
 
 void log_libfuse_message(fuse_log_level /*level*/, const char* format, va_list arguments) {
@@ -103,7 +117,7 @@ struct FuseSession::Callbacks {
     }
     if (may_be_delayed && self.spinner_ && self.spinner_->offer_reply({vectors, vectors + count}))
       return static_cast<fuse_out_header*>(vectors[0].iov_base)->len;
-    return ::writev(descriptor, vectors, count);
+    return write_message(descriptor, {vectors, vectors + count});
   }
 
   static ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*context*/) {
@@ -169,8 +183,9 @@ Task<Status> FuseSession::serve(std::function<void()> report_ready) {
   // Nothing would flush a reply that is offered after this loop has ended.
   const absl::Cleanup stop_spinning = [this] { spinner_.reset(); };
   HostLoad host_load(kLoadSampleInterval);
-  batcher_.emplace([&host_load] { return host_load.get_queue_length() > 0; });
+  batcher_.emplace([&host_load] { return host_load.get_queue_length(); });
   const absl::Cleanup stop_batching = [this] { batcher_.reset(); };
+  CpuBinder cpu_binder;
   Buffer buffer;
   while (!exit_status_) {
     if (spinner_ && spinner_->continue_spinning()) {
@@ -179,6 +194,7 @@ Task<Status> FuseSession::serve(std::function<void()> report_ready) {
     } else {
       co_await watcher.wait_readable();
     }
+    if (host_load.get_queue_length() >= kMinBindingQueueLength) cpu_binder.bind_thread();
     co_await read_requests(buffer);
     batcher_->release_waiters_if_open();
   }

@@ -35,7 +35,7 @@ void SendGate::release_waiters_if_open() {
 }
 
 Task<> SendGate::release_waiters_in_time() {
-  const TimePoint deadline = get_time() + kMaxDelay;
+  const TimePoint deadline = get_time() + get_max_delay();
   do {
     co_await sleep_until(std::min(get_open_time(), deadline));
   } while (get_time() < deadline && is_closed());

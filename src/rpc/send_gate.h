@@ -8,8 +8,6 @@ namespace ridge {
 // system call, and the peer's wake-up. A thread has at most one.
 class SendGate {
  public:
-  static constexpr Duration kMaxDelay = 20ms;
-
   SendGate();
   SendGate(const SendGate&) = delete;
   virtual ~SendGate();
@@ -18,8 +16,9 @@ class SendGate {
   static SendGate* find_current();
 
   bool is_closed() { return get_time() < get_open_time(); }
-  // Also returns when the gate is destroyed, and kMaxDelay after the first present waiter came.
+  // Also returns when the gate is destroyed, and get_max_delay() after the first present waiter came.
   Condition::Awaiter wait_until_open();
+  virtual Duration get_max_delay() const = 0;
   // Call it after get_open_time() may have fallen.
   void release_waiters_if_open();
 

@@ -11,6 +11,11 @@
 #include "runtime/runtime.h"
 
 namespace ridge {
+namespace {
+
+constexpr int kMaxIntervalFactor = 10;
+
+}  // namespace
 
 HostLoad::HostLoad(Duration sample_interval)
     : file_(::open("/proc/loadavg", O_RDONLY | O_CLOEXEC)),
@@ -21,12 +26,13 @@ HostLoad::HostLoad(Duration sample_interval)
 std::optional<int> HostLoad::count_runnable_threads() {
   const TimePoint now = get_time();
   if (now < next_sample_time_) return runnable_count_;
-  next_sample_time_ = now + sample_interval_;
   std::array<char, 128> text{};
   std::ignore = ::pread(file_.get(), text.data(), text.size() - 1, 0);
   int count = 0;
   runnable_count_ =
       std::sscanf(text.data(), "%*s %*s %*s %d", &count) == 1 ? std::optional(count) : std::nullopt;
+  // Long queues change slowly, and each sample reads the run queues of all CPUs.
+  next_sample_time_ = now + sample_interval_ * std::clamp(count / cpu_count_, 1, kMaxIntervalFactor);
   return runnable_count_;
 }
 

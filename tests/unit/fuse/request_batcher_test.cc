@@ -36,8 +36,8 @@ struct RequestBatching {
 
   Task<> wait_for_gate() { co_await batcher.wait_until_open(); }
 
-  bool is_host_busy = true;
-  RequestBatcher batcher{[this] { return is_host_busy; }};
+  double queue_length = 1;
+  RequestBatcher batcher{[this] { return queue_length; }};
   TaskGroup waiters;
 };
 
@@ -51,9 +51,24 @@ SIMULATION_TEST_F(RequestBatching, OpensOnceEveryCallerWaits) {
   EXPECT_EQ(waiters.size(), 0);
 }
 
+SIMULATION_TEST_F(RequestBatching, WaitsLongerOnAHostWithLongerQueues) {
+  queue_length = 1000;
+  for (int index = 0; index < 10; ++index) {
+    answer_request(kRunningThreadId, FUSE_LOOKUP);
+    co_await sleep_for(20ms);
+    answer_request(kRunningThreadId, FUSE_GETATTR);
+  }
+  send_request(kWaitingThreadId, FUSE_CREATE);
+  waiters.spawn(wait_for_gate());
+  co_await sleep_for(99ms);
+  EXPECT_EQ(waiters.size(), 1);
+  co_await sleep_for(2ms);
+  EXPECT_EQ(waiters.size(), 0);
+}
+
 SIMULATION_TEST_F(RequestBatching, StaysOpenWithAnIdleCpu) {
   co_await start_callers();
-  is_host_busy = false;
+  queue_length = 0;
   EXPECT_FALSE(batcher.is_closed());
 }
 
@@ -74,7 +89,7 @@ SIMULATION_TEST_F(RequestBatching, WaitsOnlyOnceForACallerThatComputes) {
   co_await start_callers();
   answer_request(kRunningThreadId, FUSE_FLUSH);
   waiters.spawn(wait_for_gate());
-  co_await sleep_for(SendGate::kMaxDelay / 2);
+  co_await sleep_for(batcher.get_max_delay() / 2);
   EXPECT_EQ(waiters.size(), 0);
   co_await walk_directory();
   EXPECT_TRUE(batcher.is_closed());
@@ -95,7 +110,7 @@ SIMULATION_TEST_F(RequestBatching, IgnoresACallerThatNeedsNoServer) {
 SIMULATION_TEST_F(RequestBatching, BoundsTheDelayWhileNewCallersArrive) {
   co_await start_callers();
   waiters.spawn(wait_for_gate());
-  const TimePoint deadline = get_time() + SendGate::kMaxDelay;
+  const TimePoint deadline = get_time() + batcher.get_max_delay();
   for (uint32_t thread_id = 10; get_time() <= deadline; thread_id += 2) {
     answer_request(thread_id, FUSE_GETATTR);
     send_request(thread_id + 1, FUSE_CREATE);

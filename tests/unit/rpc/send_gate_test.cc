@@ -5,7 +5,10 @@
 namespace ridge {
 namespace {
 
+constexpr Duration kMaxDelay = 20ms;
+
 class ClosedGate final : public SendGate {
+  Duration get_max_delay() const override { return kMaxDelay; }
   TimePoint get_open_time() override { return TimePoint::max(); }
 };
 
@@ -17,12 +20,12 @@ SIMULATION_TEST(SendGating, DelaysCallsUntilItsDeadlineOrDestruction) {
   std::optional<ClosedGate> gate(std::in_place);
   const TimePoint start_time = get_time();
   CO_ASSERT_OK(co_await echo.call(client, {}));
-  EXPECT_GE(get_time() - start_time, SendGate::kMaxDelay);
+  EXPECT_GE(get_time() - start_time, kMaxDelay);
 
   std::optional<Result<EchoReply>> reply;
   TaskGroup calls;
   calls.spawn(store_result(echo.call(client, {}), reply));
-  co_await sleep_for(SendGate::kMaxDelay / 2);
+  co_await sleep_for(kMaxDelay / 2);
   EXPECT_EQ(echo.finished_count, 2U);
   gate.reset();
   co_await calls.join();
