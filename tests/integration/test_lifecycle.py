@@ -52,8 +52,7 @@ def wait_for_error(cluster, text, path="/runs"):
 
 def fill_pool(cluster, pool):
     cluster.run("mkdir", "ridge:/filler")
-    cluster.run("policy", "set", "ridge:/filler", "-N", 3, "--sync", "immediate", "--pool", pool,
-                "--trash", 0)
+    cluster.run("policy", "set", "ridge:/filler", "-N", 1, "--pool", pool, "--trash", 0)
     for size in (4 * MIB, 500_000):
         for index in range(1000):
             path = f"ridge:/filler/{size}-{index}"
@@ -186,7 +185,7 @@ def test_conversion_respects_nosync_quotas_and_pauses(cluster):
 
 
 def write_patched_file(cluster, mount, path):
-    contents = bytearray(make_bytes(3 * MIB))
+    contents = bytearray(make_bytes(6 * MIB))  # A merge does not fit in the reserve of a target.
     cluster.write_file(path, contents)
     with open(mount / path[1:], "r+b", buffering=0) as file:
         file.write(b"patch")
@@ -200,7 +199,10 @@ def write_patched_file(cluster, mount, path):
 def test_files_leave_a_full_pool(cluster, command):
     mount = cluster.mount()
     contents = [write_patched_file(cluster, mount, f"/runs/{index}") for index in range(3)]
+    # Otherwise the patches are merged while the pool is only nearly full.
+    cluster.run("resync", "pause")
     fill_pool(cluster, "flash")
+    cluster.run("resync", "resume")
     cluster.run(*command, "--ec", "2+1", "--pool", "disk", "ridge:/runs")
     wait_for_conversion(cluster, "/runs/0", "/runs/1", "/runs/2")
     assert [cluster.read_file(f"/runs/{index}") for index in range(3)] == contents

@@ -51,9 +51,9 @@ bool frees_pool_space(const FileLayout& layout, const ConversionPlan& plan, Pool
 Status check_resync(const Inode& inode, bool is_paused) {
   if (is_paused) return Error{ErrorCode::kBusy, "resync is paused; run 'ridge resync resume'"};
   if (!is_parked(inode.contents.queue_entry)) return {};
-  return Error{ErrorCode::kBusy, inode.contents.queue_entry->section == QueueSection::kUnplaceable
-                                     ? "its new mirrors lack space or failure domains"
-                                     : "a server that its resync needs does not answer"};
+  if (inode.contents.queue_entry->section == QueueSection::kUnplaceable)
+    return Error{ErrorCode::kNoSpace, "its mirrors lack space or failure domains"};
+  return Error{ErrorCode::kBusy, "a server that its resync needs does not answer"};
 }
 
 }  // namespace
@@ -140,7 +140,8 @@ Task<Status> RuleConverter::convert_file(InodeId inode_id, Generation generation
     MirrorChange step = plan.get_next_step();
     const bool is_removal = step.action == MirrorAction::kDelete;
     const Status resync_status = check_resync(inode, shard_.get_connection().get_settings().is_resync_paused);
-    if (!is_removal) RIDGE_CO_TRY(resync_status);
+    // The file may lack space only in the pool that it is about to leave.
+    if (!is_removal && !resync_status.has_error_code(ErrorCode::kNoSpace)) RIDGE_CO_TRY(resync_status);
     RIDGE_CO_ASSIGN(const uint64_t permit_count, co_await check_space(layout, plan));
     if (!permit) {
       permit = co_await window_.acquire(permit_count);
