@@ -143,6 +143,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [522](522-concurrent-directory-moves.md) Directory moves without a serial lock
 - [523](523-default-shard-count.md) The default shard count
 - [635](635-owner-watches.md) Owner watches
+- [636](636-cost-of-many-mounts.md) The cost of many mounts
 - [580](580-fair-queues.md) Fair queues, and scans that yield
 - [581](581-rate-limits.md) `ridge limit`
 - [590](590-trash.md) Trash

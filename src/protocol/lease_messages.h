@@ -12,7 +12,8 @@
 //
 // A client renews its content leases on one shard, its renewal shard, and delegates the others to that. It
 // neither renews nor polls a delegated shard. To recall a lease, such a shard first ends the delegation
-// through the renewal shard, which tells the client, and says how long the client may still be valid.
+// through the renewal shard, which tells the client, and says how long the client may still be valid. The
+// client releases its content leases on a shard where it has had no file open for some time.
 //
 // An exclusive lease lets its holder defer creates in a directory. A conflicting request runs only once the
 // holder has sent them, or has been silent for too long. No stored state depends on that wait: a late create
@@ -78,6 +79,7 @@ struct LeaseGrant {
   bool covers_name = false;         // LeaseKind::kPresentNames, for the directory of the request.
   bool is_delegated = false;        // To RenewLeasesRequest::renewal_shard_id.
   bool covers_permissions = false;  // LeaseKind::kPermissions, for the inode of the reply.
+  bool is_released = false;         // After RenewLeasesRequest::should_release. Nothing is granted.
 };
 
 struct PollRecallsReply {
@@ -118,14 +120,16 @@ struct RenewLeasesRequest {
   using Reply = LeaseGrant;
 
   SessionId session_id{};
-  // Takes or extends the content leases of the session's open files instead. The first such request of a
-  // holder causes a recall of kAllFiles.
+  // Takes or extends the content leases of the session's open files instead. After the first such
+  // request of a holder, and the first after a release, the client acts as if kAllFiles had been recalled.
   bool is_for_contents = false;
   // With the present `holder_id` and a higher `request_number` than before, such a request also ends a
-  // delegation, or asks for one if `renewal_shard_id` is not zero.
+  // delegation, or asks for one if `renewal_shard_id` is not zero. That first request needs no `holder_id`.
   uint64_t holder_id = 0;
   uint64_t request_number = 0;
   ShardId renewal_shard_id{};
+  // The client has stopped using its content leases. If the shard still needs the holder, this is a renewal.
+  bool should_release = false;
 };
 
 struct EndDelegationReply {

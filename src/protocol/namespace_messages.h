@@ -293,6 +293,21 @@ struct SetLockRequest {
   MountIdentity mount;
 };
 
+constexpr ShardId get_location_shard(uint64_t location_id, uint32_t shard_count) {
+  return ShardId{static_cast<uint32_t>(location_id % shard_count) + 1};
+}
+
+// A mutation on get_location_shard(), before a mount's first lock on any shard. It makes the session a
+// LockHolder there, so the next mount at its path asks the other shards only if it finds one.
+struct RegisterLockHolderRequest {
+  static constexpr MethodId kMethod = 638;
+  static constexpr Role kMinimumRole = Role::kUser;
+  using Reply = EmptyReply;
+
+  RequestHeader header;
+  MountIdentity mount;
+};
+
 struct LockHolder {
   SessionFence fence;
   MountIdentity mount;

@@ -9,8 +9,9 @@ constexpr int kRenewalPeriodCount = 2;
 // A recall costs a delegated shard several more messages, so a shard that has just needed one is not
 // delegated.
 constexpr int kDelegationBackoffPeriodCount = RIDGE_STEP_SIZE(25);
-// After this time without an open file, a delegation ends, so that the shard can forget the holder.
-constexpr int kIdleDelegationPeriodCount = 75;
+// The leases on a shard are released after this time without an open file or a delegation to it. It outlasts
+// the validity that a renewal has given other shards.
+constexpr int kIdlePeriodCount = kContentValidityPeriodCount + 1 + RIDGE_STEP_SIZE(69);
 constexpr Duration kRetryDelay = 1s;
 
 }  // namespace
@@ -40,16 +41,17 @@ Task<Result<bool>> ContentLeases::add_file(const Attributes& attributes, uint64_
   const InodeId inode_id = attributes.inode_id;
   const FileVersion version{attributes.data_generation, attributes.change_time};
   RIDGE_CO_TRY(co_await wait_until_valid(inode_id));
-  std::shared_ptr<File>& file = get_shard(get_shard_id(inode_id)).files[inode_id];
+  ShardState& shard = get_shard(get_shard_id(inode_id));
+  std::shared_ptr<File>& file = shard.files[inode_id];
   if (!file) file = std::make_shared<File>(0, version);
   ++file->reference_count;
   const bool is_writable = access != WriteAccess::kNone;
-  if (recall_count_ != recall_count_before_open) open_lease = {};
+  if (shard.last_recall_number > recall_count_before_open) open_lease = {};
   if (is_writable) range_leases_.add_file(inode_id, access == WriteAccess::kDeferredCreate, open_lease);
   absl::Cleanup remove_reference = [&] { remove_file(inode_id, is_writable); };
   if (is_writable) RIDGE_CO_TRY(co_await range_leases_.register_writer(inode_id));
   FileVersion current_version = version;
-  if (recall_count_ != recall_count_before_open) {
+  if (shard.last_recall_number > recall_count_before_open) {
     RIDGE_CO_ASSIGN(current_version, co_await reopen_file(inode_id));
   }
   std::move(remove_reference).Cancel();
@@ -110,20 +112,44 @@ TimePoint ContentLeases::ShardState::get_late_renewal_time() const {
   return valid_until - (kContentValidityPeriodCount - kRenewalPeriodCount) * period / 2;
 }
 
+TimePoint ContentLeases::ShardState::get_release_time() const {
+  return last_use_time && period > 0s ? *last_use_time + kIdlePeriodCount * period : TimePoint::max();
+}
+
 Task<> ContentLeases::wait_until_renewal_is_due(ShardState& shard, TimePoint next_renewal_time) {
   while (shard.is_delegated && get_time() < shard.get_late_renewal_time())
     co_await shard.changed.wait_until(shard.get_late_renewal_time());
   if (shard.is_delegated) end_delegation(shard);
   while (!shard.is_renewal_requested && get_time() < next_renewal_time)
     co_await shard.changed.wait_until(next_renewal_time);
-  while (!shard.is_renewal_requested && !shard.is_used && shard.files.empty() &&
-         (&shard != renewal_shard_ || delegated_shard_count_ == 0))
-    co_await shard.changed.wait();
+  while (!shard.is_renewal_requested && !update_use_time(shard) && get_time() < shard.get_release_time())
+    co_await shard.changed.wait_until(shard.get_release_time());
+}
+
+bool ContentLeases::update_use_time(ShardState& shard) {
+  const bool is_needed = shard.is_used || !shard.files.empty() || !shard.unfinished_recalls.empty() ||
+                         !shard.unfinished_range_recalls.empty() ||
+                         (&shard == renewal_shard_ && delegated_shard_count_ > 0);
+  if (is_needed) shard.last_use_time = get_time();
+  return is_needed;
+}
+
+Task<bool> ContentLeases::release_leases(ShardState& shard) {
+  end_dependent_delegations(shard);
+  shard.is_renewal_requested = false;
+  shard.valid_until = shard.stored_until = TimePoint::min();
+  ++shard.epoch;
+  const bool is_released = co_await leases_.release_content_leases(shard.shard_id);
+  shard.last_use_time = is_released ? std::nullopt : std::optional(get_time());
+  co_return is_released;
 }
 
 Task<> ContentLeases::renew_leases(ShardState& shard) {
   for (TimePoint next_renewal_time = TimePoint::min();;) {
     co_await wait_until_renewal_is_due(shard, next_renewal_time);
+    if (!update_use_time(shard) && get_time() >= shard.get_release_time() && co_await release_leases(shard))
+      continue;
+    if (!shard.last_use_time) shard.last_use_time = get_time();
     const ShardId renewal_shard_id = select_renewal_shard(shard);
     const uint64_t delegation_epoch = shard.delegation_epoch;
     shard.is_renewal_requested = shard.is_used = false;
@@ -171,7 +197,6 @@ ShardId ContentLeases::select_renewal_shard(ShardState& shard) {
 void ContentLeases::begin_delegation(ShardState& shard) {
   shard.is_delegated = true;
   shard.stored_until = TimePoint::max();
-  shard.last_use_time = get_time();
   if (++delegated_shard_count_ == 1) renewal_shard_->changed.notify_all();
   leases_.suspend_content_polling(shard.shard_id);
 }
@@ -181,10 +206,11 @@ void ContentLeases::extend_delegated_shards() {
   const TimePoint now = get_time();
   for (const auto& [shard_id, shard] : shards_) {
     if (!shard->is_delegated) continue;
-    if (std::exchange(shard->is_used, false) || !shard->files.empty()) shard->last_use_time = now;
+    update_use_time(*shard);
+    shard->is_used = false;
     // RangeLeases assumes that the session has not expired while the content leases are valid.
-    if (now >= shard->last_use_time + kIdleDelegationPeriodCount * shard->period ||
-        now >= shard->get_late_renewal_time() || caller_.may_lose_session(shard_id)) {
+    if (now >= shard->get_release_time() || now >= shard->get_late_renewal_time() ||
+        caller_.may_lose_session(shard_id)) {
       end_delegation(*shard);
     } else {
       shard->valid_until = std::max(shard->valid_until, renewal_shard_->valid_until);
@@ -238,7 +264,11 @@ void ContentLeases::handle_lost_holder(ShardId shard_id) {
 void ContentLeases::handle_recall(ShardId shard_id, ContentRecall recall) {
   ShardState* shard = find_shard(shard_id);
   if (shard == nullptr) return;
-  ++recall_count_;
+  shard->last_recall_number = ++recall_count_;
+  // The first renewal causes this one, and its delegation stays.
+  if (recall == ContentRecall{kAllFiles} && shard->files.empty() && !shard->is_delegated &&
+      shard != renewal_shard_)
+    return;
   if (recall.inode_id == kAllFiles) end_dependent_delegations(*shard);
   end_delegation(*shard);
   if (recall.inode_id == kAllFiles ? shard->files.empty() : !shard->files.contains(recall.inode_id)) return;

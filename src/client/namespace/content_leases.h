@@ -65,6 +65,7 @@ class ContentLeases final : private ContentRecallHandler {
   struct ShardState {
     // From then on a renewal that has not succeeded is late, and the delegated shards renew themselves.
     TimePoint get_late_renewal_time() const;
+    TimePoint get_release_time() const;
 
     ShardId shard_id{};
     absl::btree_map<InodeId, std::shared_ptr<File>> files;
@@ -82,7 +83,8 @@ class ContentLeases final : private ContentRecallHandler {
     bool is_delegated = false;      // Each renewal of `renewal_shard_` extends `valid_until`.
     uint64_t delegation_epoch = 0;  // Rises with each event that ends a delegation, also one in flight.
     TimePoint next_delegation_time = TimePoint::min();
-    TimePoint last_use_time;
+    std::optional<TimePoint> last_use_time;  // Absent while the leases are released.
+    uint64_t last_recall_number = 0;         // Of `recall_count_`.
     Condition changed;
     TaskGroup maintenance;
   };
@@ -96,6 +98,10 @@ class ContentLeases final : private ContentRecallHandler {
   ShardState* find_shard(ShardId shard_id);
   ShardState& get_shard(ShardId shard_id);
   Task<> wait_until_renewal_is_due(ShardState& shard, TimePoint next_renewal_time);
+  // Returns true if the shard's leases are needed now.
+  bool update_use_time(ShardState& shard);
+  // Returns false if a renewal must follow.
+  Task<bool> release_leases(ShardState& shard);
   Task<> renew_leases(ShardState& shard);
   // Returns the shard to which `shard` should be delegated, or zero.
   ShardId select_renewal_shard(ShardState& shard);

@@ -394,6 +394,7 @@ void LeaseCache::set_holder(ShardLeases& shard, uint64_t holder_id) {
   // Without a holder the maps have only name sets that wait for their first grant.
   if (shard.holder_id != 0 || holder_id == 0) drop_entries(shard);
   shard.holder_id = holder_id;
+  shard.has_content_leases = false;
   ++shard.holder_change_count;
   shard.exclusive_releases.cancel_all();
   shard.exclusive_recalls.clear();
@@ -500,6 +501,10 @@ void LeaseCache::set_content_recall_handler(ContentRecallHandler* handler) {
 void LeaseCache::suspend_content_polling(ShardId shard_id) {
   ShardLeases& shard = get_shard(shard_id);
   shard.is_content_polling_suspended = true;
+  stop_content_polling(shard);
+}
+
+void LeaseCache::stop_content_polling(ShardLeases& shard) {
   shard.content_polling_end_time = TimePoint::min();
   if (get_time() < shard.last_end_time) return;
   // A poll in flight costs pings.
@@ -517,6 +522,7 @@ Task<Result<LeaseCache::ContentValidity>> LeaseCache::renew_content_leases(Shard
                                                                            ShardId renewal_shard_id) {
   ShardLeases& shard = get_shard(shard_id);
   while (true) {
+    caller_.join_shard(shard_id);
     RequestStamp stamp = stamp_request(shard_id);
     resume_content_polling(shard);
     const RenewLeasesRequest request{.session_id = caller_.get_session_id(),
@@ -527,15 +533,34 @@ Task<Result<LeaseCache::ContentValidity>> LeaseCache::renew_content_leases(Shard
     RIDGE_CO_ASSIGN(const LeaseGrant grant, co_await caller_.get_connection().call_shard(shard_id, request));
     stamp.valid_holder_id = grant.holder_id;  // The grant does not extend the other leases.
     const TimePoint last_end_time = shard.last_end_time;
+    const bool is_known_holder = shard.holder_id == grant.holder_id;  // Otherwise set_holder() recalls.
     accept_grant(stamp, grant);
     shard.last_end_time = last_end_time;
     resume_content_polling(shard);
+    if (shard.holder_id == grant.holder_id && !std::exchange(shard.has_content_leases, true) &&
+        is_known_holder && content_handler_ != nullptr && !RIDGE_IS_BUG_PLANTED("first-renewal-trusts-open"))
+      content_handler_->handle_recall(shard_id, {kAllFiles});
     const TimePoint stored_until = shard.content_polling_end_time;
     while (shard.holder_id == grant.holder_id && shard.recall_sequence < grant.recall_sequence)
       co_await shard.recalls_received.wait();
     if (shard.holder_id == grant.holder_id)
       co_return ContentValidity{stamp.send_time, grant.validity_period, stored_until, grant.is_delegated};
   }
+}
+
+Task<bool> LeaseCache::release_content_leases(ShardId shard_id) {
+  ShardLeases& shard = get_shard(shard_id);
+  shard.has_content_leases = false;
+  const RenewLeasesRequest request{.session_id = caller_.get_session_id(),
+                                   .is_for_contents = true,
+                                   .holder_id = shard.holder_id,
+                                   .request_number = ++last_request_number_,
+                                   .should_release = true};
+  const Result<LeaseGrant> grant = co_await caller_.get_connection().call_shard(shard_id, request);
+  if (!grant || !grant->is_released) co_return false;
+  shard.is_content_polling_suspended = false;
+  if (shard.holder_id != 0) stop_content_polling(shard);
+  co_return true;
 }
 
 Task<> LeaseCache::poll_recalls(ShardLeases& shard) {

@@ -150,6 +150,8 @@ class LeaseCache {
   void set_content_recall_handler(ContentRecallHandler* handler);
   // Returns once the handler has received the recalls that the shard had sent before the renewal.
   Task<Result<ContentValidity>> renew_content_leases(ShardId shard_id, ShardId renewal_shard_id);
+  // Returns false if the shard may still count on the client, which must then renew.
+  Task<bool> release_content_leases(ShardId shard_id);
   // Until the next renew_content_leases(), the shard is polled only for the other kinds of leases.
   void suspend_content_polling(ShardId shard_id);
   void report_finished_recalls(ShardId shard_id);
@@ -197,6 +199,7 @@ class LeaseCache {
     WallTime valid_until_wall_time;
     TimePoint last_end_time = TimePoint::min();
     TimePoint content_polling_end_time = TimePoint::min();
+    bool has_content_leases = false;            // Under `holder_id`, as far as the client knows.
     bool is_content_polling_suspended = false;  // The holder is kept, even while it is not polled.
     Condition polling_extended;
     absl::node_hash_map<InodeId, CachedInode> inodes;
@@ -233,6 +236,7 @@ class LeaseCache {
   Task<Result<PollRecallsReply>> acknowledge_recalls(ShardLeases& shard, bool should_wait);
   void process_recall(ShardLeases& shard, LeaseKey key);
   Task<> release_exclusive_lease(ShardLeases& shard, InodeId directory_id);
+  void stop_content_polling(ShardLeases& shard);
   static void resume_content_polling(ShardLeases& shard);
   Task<> poll_recalls(ShardLeases& shard);
   Task<> send_finished_recalls(ShardLeases& shard);

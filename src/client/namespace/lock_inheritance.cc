@@ -17,6 +17,21 @@ LockInheritance::LockInheritance(ShardCaller& caller, uint64_t location_id,
       location_id_(location_id),
       may_be_in_use_(std::move(may_be_in_use)),
       save_changes_(std::move(save_changes)) {
+  const ShardId shard_id =
+      get_location_shard(location_id_, caller_.get_connection().get_map()->get_shard_count());
+  caller_.get_lock_fences().expect_inherited_holders(shard_id);
+  tasks_.spawn(find_earlier_mounts(shard_id));
+}
+
+Task<> LockInheritance::find_earlier_mounts(ShardId location_shard_id) {
+  const ListLockHoldersRequest request{.location_id = location_id_};
+  std::optional<Result<ListLockHoldersReply>> reply;
+  for (;; co_await sleep_for(kPollInterval)) {
+    reply = co_await with_timeout(kListTimeout, caller_.call_read(location_shard_id, request));
+    if (reply && *reply) break;
+  }
+  if (std::ranges::none_of((*reply)->holders, may_be_in_use_, &LockHolder::mount))
+    co_return caller_.get_lock_fences().set_inherited_holders(location_shard_id, {});
   for (uint32_t shard = 1; shard <= caller_.get_connection().get_map()->get_shard_count(); ++shard) {
     caller_.get_lock_fences().expect_inherited_holders(ShardId{shard});
     tasks_.spawn(follow_holders(ShardId{shard}));

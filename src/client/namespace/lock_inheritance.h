@@ -11,12 +11,14 @@ namespace ridge {
 class LockInheritance {
  public:
   // `may_be_in_use` returns false once no process can have a file of that mount. `save_changes` returns when
-  // the client's earlier changes are saved or discarded. Mutations wait until all shards have answered.
+  // the client's earlier changes are saved or discarded. Mutations wait until the shard of `location_id` has
+  // answered, and for all shards if such a mount has ever taken a lock.
   LockInheritance(ShardCaller& caller, uint64_t location_id,
                   std::function<bool(const MountIdentity&)> may_be_in_use,
                   std::function<Task<>()> save_changes);
 
  private:
+  Task<> find_earlier_mounts(ShardId location_shard_id);
   Task<> follow_holders(ShardId shard_id);
 
   ShardCaller& caller_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "client/namespace/directory_times.h"
 #include "cluster/rate_limiter.h"
 
@@ -12,6 +13,9 @@ namespace {
 
 // The next reservation is requested when this many ids are left.
 constexpr uint64_t kRefillIdCount = kReservedIdCount / 8;
+
+// A restore erases the lock holders.
+constexpr Duration kRegistrationInterval = 60s;
 
 bool is_read_only(const OpenOptions& open) { return (open.access & ~kReadAccess) == 0; }
 
@@ -165,7 +169,8 @@ Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request, bool is_
         co_await caller_.send_mutation(shard_id, request, /*is_fenced=*/true, &pending_open);
     if (reply && reply->first_reserved_id != InodeId{}) {
       const uint64_t first_id = to_integer(reply->first_reserved_id);
-      reserved_ids_[shard_id] = {first_id, first_id + kReservedIdCount};
+      reserved_ids_[shard_id] = {first_id, first_id + kReservedIdCount, false,
+                                 caller_.get_idle_count(shard_id)};
     }
     if (reply.has_error_code(ErrorCode::kConflict)) reserved_ids_.erase(shard_id);
     if (!reply && router_.update_route(request.directory_id, reply.error(), was_route_reset)) {
@@ -186,7 +191,9 @@ Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request, bool is_
 }
 
 std::optional<InodeId> NamespaceClient::take_reserved_id(const Link& link) {
-  ReservedIds& ids = reserved_ids_[get_name_shard(link.directory_id, link.name)];
+  const ShardId shard_id = get_name_shard(link.directory_id, link.name);
+  ReservedIds& ids = reserved_ids_[shard_id];
+  if (ids.idle_count != caller_.get_idle_count(shard_id)) ids.next_id = ids.end_id;
   const uint64_t id_count = ids.end_id - ids.next_id;
   if (id_count == 0 || id_count == kRefillIdCount) ids.should_refill = true;
   if (id_count == 0) return std::nullopt;
@@ -401,6 +408,18 @@ void NamespaceClient::stop_lock_confirmations() {
   lock_confirmations_.cancel_all();
 }
 
+Task<Status> NamespaceClient::register_lock_holder(Credentials credentials) {
+  if (mount_.location_id == 0 || get_time() < next_registration_time_ ||
+      RIDGE_IS_BUG_PLANTED("lock-holder-not-registered"))
+    co_return {};
+  RegisterLockHolderRequest request{{std::move(credentials)}, mount_};
+  const ShardId shard_id =
+      get_location_shard(mount_.location_id, caller_.get_connection().get_map()->get_shard_count());
+  RIDGE_CO_TRY(co_await caller_.send_mutation(shard_id, request, /*is_fenced=*/false));
+  next_registration_time_ = get_time() + kRegistrationInterval;
+  co_return {};
+}
+
 Task<Status> NamespaceClient::set_lock(Credentials credentials, InodeId inode_id, FileLock lock,
                                        bool should_wait) {
   const ShardId shard_id = get_shard_id(inode_id);
@@ -417,6 +436,7 @@ Task<Status> NamespaceClient::set_lock(Credentials credentials, InodeId inode_id
     RIDGE_CO_TRY(reply);
     co_return fences.record_release(inode_id, *reply, acquisition_count);
   }
+  RIDGE_CO_TRY(co_await register_lock_holder(request.header.credentials));
   while (true) {
     add_lock_owner(owner);
     request.holder_id = fences.get_holder_id(inode_id);

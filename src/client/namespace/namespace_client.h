@@ -111,6 +111,7 @@ class NamespaceClient {
     uint64_t next_id = 0;
     uint64_t end_id = 0;
     bool should_refill = false;
+    uint64_t idle_count = 0;  // The reservation ends with the session.
   };
 
   template <typename Request>
@@ -129,6 +130,7 @@ class NamespaceClient {
   using LockOwner = std::tuple<InodeId, LockKind, uint64_t>;
   void add_lock_owner(const LockOwner& owner);
   Task<> confirm_locks(ShardId shard_id);
+  Task<Status> register_lock_holder(Credentials credentials);
 
   ShardCaller& caller_;
   DirectoryRouter router_;
@@ -138,6 +140,7 @@ class NamespaceClient {
   LeaseCache leases_{caller_};
   DeferredCreates& deferred_creates_ = leases_.get_deferred_creates();
   MountIdentity mount_;
+  TimePoint next_registration_time_ = TimePoint::min();  // Of this mount as a lock holder.
   bool should_watch_owners_ = false;
   bool confirms_locks_ = true;
   absl::btree_set<ShardId> confirming_shard_ids_;  // Each has a task in `lock_confirmations_`.

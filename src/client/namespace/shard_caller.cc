@@ -19,6 +19,9 @@ constexpr size_t kMaxUnreportedCloseCount = 1024;
 constexpr Duration kFenceCacheTime = 1s;
 constexpr Duration kAbandonRetryDelay = 100ms;
 constexpr Duration kMinKeepAliveInterval = 50ms;
+// The keep-alives omit a shard after this time without a use, and the session there expires. It outlasts the
+// leases, and the reports that end the opens.
+constexpr Duration kIdleTimeout = (4 + RIDGE_STEP_SIZE(16)) * kKeepAliveInterval;
 // A client that stops with an unsent release delays other writers of the file until its session expires.
 constexpr Duration kMaxReleaseDelay = 5ms;
 // With more free space on an average target, writers cannot use it up between two keep-alives.
@@ -61,6 +64,29 @@ ShardCaller::ShardSession& ShardCaller::get_shard_session(ShardId shard_id) {
     if (tasks_.size() == 0) tasks_.spawn(send_keep_alives());
   }
   return *session;
+}
+
+void ShardCaller::join_shard(ShardId shard_id) {
+  ShardSession& session = get_shard_session(shard_id);
+  session.last_use_time = get_time();
+  session.is_idle = false;
+}
+
+bool ShardCaller::may_lose_session(ShardId shard_id) {
+  const ShardSession& session = get_shard_session(shard_id);
+  return session.is_idle || session.unanswered_report_count > 2;
+}
+
+void ShardCaller::update_idle_state(const SessionReport& report, ShardSession& session) {
+  const auto is_on_shard = [&](const SessionFence& fence) { return fence.shard_id == report.shard_id; };
+  if ((!report.open_inode_ids.empty() && !RIDGE_IS_BUG_PLANTED("idle-session-ignores-open-files")) ||
+      !session.is_finished.empty() || session.new_opens.use_count() > 1 || !session.earlier_opens.expired() ||
+      session.unanswered_report_count > 0 || std::ranges::any_of(lock_fences_.list_fences(), is_on_shard))
+    session.last_use_time = get_time();
+  if (get_time() < session.last_use_time + kIdleTimeout) return;
+  RIDGE_RECORD_BRANCH("keep-alives ended on an idle shard");
+  session.is_idle = true;
+  ++session.idle_count;
 }
 
 void ShardCaller::fill_header(const ShardSession& session, uint64_t sequence, RequestHeader& header) const {
@@ -265,6 +291,7 @@ SessionReport ShardCaller::make_report(ShardId shard_id, ShardSession& session) 
 
 // The map has the intended replicas. While they move, any other node can be the leader.
 std::set<Address> ShardCaller::list_report_addresses(ShardId shard_id, const ShardSession& session) const {
+  if (session.leader_address && session.unanswered_report_count == 0) return {*session.leader_address};
   const ClusterMap& map = *connection_.get_map();
   const std::vector<Address> replica_addresses = get_replica_addresses(map, shard_id);
   std::set<Address> addresses(replica_addresses.begin(), replica_addresses.end());
@@ -276,8 +303,7 @@ std::set<Address> ShardCaller::list_report_addresses(ShardId shard_id, const Sha
   return addresses;
 }
 
-// A keep-alive goes to every replica's thread, so it needs no leader, and one covers all shards of the
-// thread.
+// One keep-alive covers all shards of a thread. It needs no search for a leader.
 Task<> ShardCaller::send_keep_alives() {
   TaskGroup calls;
   while (true) {
@@ -290,8 +316,9 @@ Task<> ShardCaller::send_keep_alives() {
     absl::btree_map<std::pair<std::string, uint16_t>, std::vector<SessionReport>> reports_by_address;
     OrphanCountsByShard orphan_counts;
     for (const auto& [shard_id, session] : shard_sessions_) {
-      if (to_integer(shard_id) >= map.shards.size()) continue;
+      if (to_integer(shard_id) >= map.shards.size() || session->is_idle) continue;
       const SessionReport report = make_report(shard_id, *session);
+      update_idle_state(report, *session);
       if (session->closed_orphan_count > 0)
         orphan_counts[shard_id] = {session->closed_orphan_count, session->reported_orphan_count};
       for (const Address& address : list_report_addresses(shard_id, *session))
@@ -342,7 +369,9 @@ Task<> ShardCaller::close() {
   release_timer_.cancel_all();
   release_calls_.cancel_all();
   TaskGroup calls;
-  for (const auto& [shard_id, session] : shard_sessions_) calls.spawn(close_shard_session(shard_id));
+  for (const auto& [shard_id, session] : shard_sessions_) {
+    if (!session->is_idle) calls.spawn(close_shard_session(shard_id));
+  }
   calls.spawn(connection_.get_load_reporter().send_report());
   co_await calls.join();
 }

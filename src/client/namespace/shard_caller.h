@@ -93,10 +93,16 @@ class ShardCaller {
   // Call it after an unlink. If the cluster needs the space, the shards learn sooner which files are closed.
   void expedite_close_reports();
   bool is_open(InodeId inode_id) const { return open_reference_counts_.contains(inode_id); }
-  // True if the shard's leader has answered none of the last few keep-alives.
-  bool may_lose_session(ShardId shard_id) { return get_shard_session(shard_id).unanswered_report_count > 2; }
-  // Includes the shard in keep-alives and in close(). call_mutation() does this itself.
-  void join_shard(ShardId shard_id) { get_shard_session(shard_id); }
+  // True if the shard's leader has answered none of the last few keep-alives, or gets none.
+  bool may_lose_session(ShardId shard_id);
+  // Includes the shard in keep-alives and in close(), until it has been idle for a minute. call_mutation()
+  // does this itself.
+  void join_shard(ShardId shard_id);
+  // Rises whenever the client lets its session on the shard expire.
+  uint64_t get_idle_count(ShardId shard_id) const {
+    const auto session = shard_sessions_.find(shard_id);
+    return session == shard_sessions_.end() ? 0 : session->second->idle_count;
+  }
 
   // From then on each open with write access asks for a range lease.
   void enable_range_leases() { uses_range_leases_ = true; }
@@ -136,6 +142,9 @@ class ShardCaller {
     // The last thread that answered a keep-alive as the shard's leader, and the keep-alives sent since.
     std::optional<Address> leader_address;
     uint64_t unanswered_report_count = 0;
+    TimePoint last_use_time = get_time();
+    bool is_idle = false;
+    uint64_t idle_count = 0;
 
     // `received_timestamp` becomes `complete_until` once the opens that began before its arrival have ended.
     LeaderTimestamp complete_until;
@@ -190,6 +199,7 @@ class ShardCaller {
   template <RpcRequest Request>
   void prepare_request(ShardId shard_id, Request& request) {
     ++request_counts_[Request::kMethod];
+    if (shard_sessions_.contains(shard_id)) join_shard(shard_id);
     if constexpr (!requires { request.directory_id; }) request.header.credentials.assumed_path.clear();
     request.header.range_releases = take_range_releases(shard_id);
     if constexpr (requires { request.open; }) {
@@ -247,6 +257,7 @@ class ShardCaller {
   Task<Status> send_close_report(InodeId inode_id);
   Task<> close_shard_session(ShardId shard_id);
   SessionReport make_report(ShardId shard_id, ShardSession& session);
+  void update_idle_state(const SessionReport& report, ShardSession& session);
   std::set<Address> list_report_addresses(ShardId shard_id, const ShardSession& session) const;
   Task<> send_keep_alives();
   Task<> send_keep_alive(Address address, KeepAliveRequest request, OrphanCountsByShard orphan_counts);

@@ -9,6 +9,9 @@ namespace ridge {
 namespace {
 
 constexpr int kMaxRoundPeriodCount = 2;
+// After a round with this many sessions, the next one starts only when a save waits for it, or after a pause.
+constexpr size_t kLargeRoundSessionCount = RIDGE_STEP_SIZE(16);
+constexpr int kRoundPausePeriodCount = 10;
 
 struct ContentHolderRecord {
   Duration wait_period{};
@@ -67,12 +70,11 @@ void ContentLeaseTable::load_holders(Transaction& transaction) {
 
 bool ContentLeaseTable::extend_validity(Transaction& transaction, LeaseHolder& holder,
                                         const RenewLeasesRequest& request) {
-  if (!std::exchange(holder.has_content_leases, true))
-    holders_.send_recall(holder, {kAllFiles, LeaseKind::kContents});
   const Duration wait_period = (kContentValidityPeriodCount + 1) * holders_.get_wait_period();
   holder.contents_valid_until = get_time() + wait_period;
   const ShardId stored_shard_id = holder.renewal_shard_id;
   const bool is_delegated = DelegationTable::update_delegation(holder, request);
+  holder.has_content_leases = true;
   if (std::exchange(holder.is_stored, true) && holder.renewal_shard_id == stored_shard_id) {
     // The reply then waits until the record is durable.
     transaction.get(make_holder_key(holder.get_key()));
@@ -82,6 +84,20 @@ bool ContentLeaseTable::extend_validity(Transaction& transaction, LeaseHolder& h
     if (holders_.get_holder_count() == 1) maintenance_needed_.notify_all();
   }
   return is_delegated;
+}
+
+bool ContentLeaseTable::release_leases(Transaction& transaction, LeaseHolder& holder,
+                                       const RenewLeasesRequest& request) {
+  if (request.holder_id != holder.id || request.request_number < holder.renewal_number ||
+      holder.has_recalls())
+    return false;
+  RIDGE_RECORD_BRANCH("content leases released");
+  holder.renewal_number = request.request_number;
+  holder.has_content_leases = false;
+  holder.delegated_until = TimePoint::min();
+  holder.changed.notify_all();
+  erase_stored_holder(transaction, holder);
+  return true;
 }
 
 void ContentLeaseTable::erase_stored_holder(Transaction& transaction, LeaseHolder& holder) {
@@ -110,15 +126,15 @@ void ContentLeaseTable::recall_leases(InodeId inode_id, ContentChange change, co
     if (!next) next = std::make_shared<RecallRound>(change, writer_id);
     next->change = std::max(next->change, change);
     if (next->writer_id != writer_id) next->writer_id = {};
-  } else if (send_round(inode_id, {change, writer_id})) {
+  } else if (const size_t session_count = send_round(inode_id, {change, writer_id}); session_count > 0) {
     rounds_[inode_id].current = std::make_shared<RecallRound>(change, writer_id);
-    tasks_.spawn(run_rounds(inode_id));
+    tasks_.spawn(run_rounds(inode_id, session_count));
   }
   if (header != nullptr && (!invalidations_.empty() || !rounds_.empty()))
     invalidated_inode_ids_.push_back(inode_id);
 }
 
-bool ContentLeaseTable::send_round(InodeId inode_id, const RecallRound& round) {
+size_t ContentLeaseTable::send_round(InodeId inode_id, const RecallRound& round) {
   std::vector<SessionId> session_ids;
   std::ranges::remove_copy(
       (round.change == ContentChange::kBytes ? page_leases_ : opens_).list_sessions(inode_id),
@@ -127,21 +143,27 @@ bool ContentLeaseTable::send_round(InodeId inode_id, const RecallRound& round) {
     remove_page_lease(inode_id, session_id);
     send_recalls(session_id, inode_id);
   }
-  return !session_ids.empty();
+  return session_ids.size();
 }
 
-Task<> ContentLeaseTable::run_rounds(InodeId inode_id) {
+Task<> ContentLeaseTable::run_rounds(InodeId inode_id, size_t session_count) {
   co_await yield_now();  // The caller's transaction ends first.
   while (true) {
     // A slow holder must not delay the recalls of the others for long.
     const bool is_complete = co_await with_timeout(kMaxRoundPeriodCount * holders_.get_wait_period(),
                                                    wait_for_holders(inode_id, SessionId{}));
+    const std::shared_ptr<RecallRound> round = rounds_.at(inode_id).current;
+    round->is_complete = is_complete;
+    round->ended.set();
+    if (session_count >= kLargeRoundSessionCount) {
+      RIDGE_RECORD_BRANCH("recall rounds paused");
+      co_await round->successor_awaited.wait_until(get_time() +
+                                                   kRoundPausePeriodCount * holders_.get_wait_period());
+    }
     FileRounds& rounds = rounds_.at(inode_id);
-    rounds.current->is_complete = is_complete;
-    rounds.current->ended.set();
     rounds.current = std::exchange(rounds.next, nullptr);
     if (!rounds.current) break;
-    send_round(inode_id, *rounds.current);
+    session_count = send_round(inode_id, *rounds.current);
   }
   rounds_.erase(inode_id);
 }
@@ -162,7 +184,8 @@ std::vector<ContentLeaseTable::Invalidation> ContentLeaseTable::list_pending_inv
 
 bool ContentLeaseTable::is_invalidation_pending(InodeId inode_id, SessionId writer_id) const {
   const auto rounds = rounds_.find(inode_id);
-  return (rounds != rounds_.end() && rounds->second.next) ||
+  return (rounds != rounds_.end() && rounds->second.next &&
+          !(RIDGE_IS_BUG_PLANTED("save-ignores-paused-round") && rounds->second.current->ended.is_set())) ||
          !list_pending_invalidations(inode_id, writer_id, 1).empty();
 }
 
@@ -171,6 +194,7 @@ Task<> ContentLeaseTable::wait_for_invalidation(InodeId inode_id, SessionId writ
   if (const auto rounds = rounds_.find(inode_id); rounds != rounds_.end()) {
     const bool is_deferred = rounds->second.next && !RIDGE_IS_BUG_PLANTED("save-skips-next-recall-round");
     const std::shared_ptr<RecallRound> round = is_deferred ? rounds->second.next : rounds->second.current;
+    if (is_deferred) rounds->second.current->successor_awaited.set();
     co_await round->ended.wait();
     if (round->is_complete) co_return;
   }

@@ -24,7 +24,8 @@ enum class ContentChange : uint8_t {
 // the next open of the file renews it.
 //
 // A file's recalls are sent in rounds. All changes during one round share the next, so N concurrent writers
-// cost a few times N recalls.
+// cost a few times N recalls. Writers commit their full chunks without waiting, and such changes alone do not
+// keep the shard busy with rounds.
 class ContentLeaseTable {
  public:
   using InodeIds = absl::InlinedVector<InodeId, 1>;
@@ -36,6 +37,9 @@ class ContentLeaseTable {
 
   // Returns true if the holder is now delegated, as `request` asks.
   bool extend_validity(Transaction& transaction, LeaseHolder& holder, const RenewLeasesRequest& request);
+  // Returns false if `request` may be outdated, or the holder has unfinished recalls.
+  static bool release_leases(Transaction& transaction, LeaseHolder& holder,
+                             const RenewLeasesRequest& request);
   static void erase_stored_holder(Transaction& transaction, LeaseHolder& holder);
 
   void add_page_lease(InodeId inode_id, SessionId session_id) {
@@ -75,6 +79,7 @@ class ContentLeaseTable {
     ContentChange change = ContentChange::kBytes;
     SessionId writer_id{};  // If not zero, this session has made all of the round's changes.
     Event ended;
+    Event successor_awaited;
     bool is_complete = false;  // No invalidation from before its start is pending. Otherwise it timed out.
   };
   struct FileRounds {
@@ -84,9 +89,9 @@ class ContentLeaseTable {
 
   void load_holders(Transaction& transaction);
   void send_recalls(SessionId session_id, InodeId inode_id);
-  // Returns false if no other session than the round's writer has a lease.
-  bool send_round(InodeId inode_id, const RecallRound& round);
-  Task<> run_rounds(InodeId inode_id);
+  // Returns the number of recalled sessions.
+  size_t send_round(InodeId inode_id, const RecallRound& round);
+  Task<> run_rounds(InodeId inode_id, size_t session_count);
   std::vector<Invalidation> list_pending_invalidations(InodeId inode_id, SessionId writer_id,
                                                        size_t max_count = SIZE_MAX) const;
   Task<> wait_for_holders(InodeId inode_id, SessionId writer_id);

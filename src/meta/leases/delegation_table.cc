@@ -23,7 +23,9 @@ Status DelegationTable::check_renewal_shard(ShardId renewal_shard_id) const {
 }
 
 bool DelegationTable::update_delegation(LeaseHolder& holder, const RenewLeasesRequest& request) {
-  if (request.holder_id != holder.id || request.request_number <= holder.renewal_number) return false;
+  if ((request.holder_id != holder.id && holder.has_content_leases) ||
+      request.request_number <= holder.renewal_number)
+    return false;
   holder.renewal_number = request.request_number;
   // The client has stopped extending its leases by the earlier delegation.
   if (holder.is_delegated()) {
@@ -31,9 +33,7 @@ bool DelegationTable::update_delegation(LeaseHolder& holder, const RenewLeasesRe
     holder.changed.notify_all();
   }
   // A client that stops polling would never answer.
-  const bool has_recalls = !holder.recalled_keys.empty() || !holder.unfinished_recalls.empty() ||
-                           holder.has_unfinished_range_recalls;
-  if (request.renewal_shard_id == ShardId{} || has_recalls || holder.is_ending_delegation) return false;
+  if (request.renewal_shard_id == ShardId{} || holder.has_recalls()) return false;
   RIDGE_RECORD_BRANCH("content leases delegated");
   holder.renewal_shard_id = request.renewal_shard_id;
   holder.delegated_until = TimePoint::max();

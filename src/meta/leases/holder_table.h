@@ -27,6 +27,10 @@ struct LeaseHolder {
   uint64_t get_recall_sequence() const { return acknowledged_sequence + recalled_keys.size(); }
   bool is_delegated() const { return delegated_until == TimePoint::max(); }
   TimePoint get_content_expiry_time() const { return std::max(contents_valid_until, delegated_until); }
+  bool has_recalls() const {
+    return !recalled_keys.empty() || !unfinished_recalls.empty() || has_unfinished_range_recalls ||
+           is_ending_delegation;
+  }
   // For LeaseKind::kContents and kExclusive.
   bool has_finished_recall(ContentRecall recall) const;
 

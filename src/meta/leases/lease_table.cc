@@ -72,6 +72,11 @@ Task<Result<LeaseGrant>> LeaseTable::renew_leases(const Identity& identity, Rene
                          request.session_id, kMaxLeaseCount, kMaxUserKeyHolderCount);
   }
   Transaction& transaction = leadership_.begin_transaction();
+  if (request.should_release && !ranges_.needs_holder(*holder) &&
+      ContentLeaseTable::release_leases(transaction, *holder, request)) {
+    co_await leadership_.commit_transaction();
+    co_return LeaseGrant{.is_released = true};
+  }
   bool is_delegated = false;
   if (request.is_for_contents) {
     is_delegated = contents_.extend_validity(transaction, *holder, request);

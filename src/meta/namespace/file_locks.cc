@@ -135,8 +135,13 @@ void FileLocks::limit_holder_count(Transaction& transaction) {
   if (holders.get_records().size() < kMaxHolderCount) return;
   std::vector<std::tuple<bool, uint64_t, SessionId>> candidates;
   for (const auto& [session_id, record] : holders.get_records()) {
+    const uint64_t location_id = record.mount.location_id;
+    // It stands for the mount's locks on all shards.
+    const bool is_registration =
+        location_id != 0 &&
+        get_location_shard(location_id, shard_.get_map().get_shard_count()) == shard_.get_id();
     if (holders.is_expired(session_id))
-      candidates.emplace_back(holds_locks(session_id), record.creation_time_s, session_id);
+      candidates.emplace_back(is_registration || holds_locks(session_id), record.creation_time_s, session_id);
   }
   std::ranges::sort(candidates);
   candidates.resize(std::min(candidates.size(), kMaxHolderCount / 4));
@@ -144,6 +149,24 @@ void FileLocks::limit_holder_count(Transaction& transaction) {
     holders.erase_holder(transaction, session_id);
     holder_checks_.erase(session_id);
   }
+}
+
+void FileLocks::add_holder(RequestContext& context, const RequestHeader& header, const MountIdentity& mount) {
+  LockHolders& holders = shard_.get_lock_holders();
+  if (!holders.get_records().contains(context.session_id)) limit_holder_count(context.transaction);
+  holders.add_holder(context.transaction, context.session_id,
+                     {.mount = mount,
+                      .key_user_id = get_key_user_id(context.caller),
+                      .user_id = header.credentials.user_id});
+}
+
+Task<Result<EmptyReply>> FileLocks::handle_register_holder(const Identity& identity,
+                                                           RegisterLockHolderRequest request) {
+  co_return co_await shard_.run_mutation<EmptyReply>(identity, request.header, InodeId{},
+                                                     [&](RequestContext& context) {
+                                                       add_holder(context, request.header, request.mount);
+                                                       return EmptyReply{};
+                                                     });
 }
 
 Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockRequest& request) {
@@ -191,11 +214,7 @@ Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockR
     apply_lock(lost_locks, change);
     replace_lost_locks(transaction, request.inode_id, context.session_id, old_lost_locks, lost_locks);
   } else {
-    if (!holders.get_records().contains(context.session_id)) limit_holder_count(transaction);
-    holders.add_holder(transaction, context.session_id,
-                       {.mount = request.mount,
-                        .key_user_id = get_key_user_id(context.caller),
-                        .user_id = request.header.credentials.user_id});
+    add_holder(context, request.header, request.mount);
   }
   return SetLockReply{
       .fence = holders.get_fence(context.session_id),

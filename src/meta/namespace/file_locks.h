@@ -30,6 +30,8 @@ class FileLocks {
   Task<Result<EmptyReply>> handle_announce_close(const Identity& identity, AnnounceCloseRequest request);
   Task<Result<ConfirmLocksReply>> handle_confirm_locks(const Identity& identity, ConfirmLocksRequest request);
   Task<Result<EmptyReply>> handle_confirm_fence(const Identity& identity, ConfirmFenceRequest request);
+  Task<Result<EmptyReply>> handle_register_holder(const Identity& identity,
+                                                  RegisterLockHolderRequest request);
   Task<Result<ListLockHoldersReply>> handle_list_holders(const Identity& identity,
                                                          ListLockHoldersRequest request);
 
@@ -57,6 +59,7 @@ class FileLocks {
   void replace_lost_locks(Transaction& transaction, InodeId inode_id, SessionId session_id,
                           const std::vector<HeldLock>& old_locks, std::vector<HeldLock> new_locks);
   bool holds_locks(SessionId session_id) const;
+  void add_holder(RequestContext& context, const RequestHeader& header, const MountIdentity& mount);
   void limit_holder_count(Transaction& transaction);
   void replace_locks(Transaction& transaction, InodeId inode_id, const std::vector<HeldLock>& old_locks,
                      std::vector<HeldLock> new_locks);

@@ -173,13 +173,15 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
                                              const SessionReport& report) {
   Leadership& leadership = shard_.get_leadership();
   const LeaderTimestamp now{leadership.get_term(), get_time().time_since_epoch()};
-  if (!report.open_inode_ids.empty() || retention_end_times_.contains(session_id)) {
+  SessionTable::Session* session = shard_.get_sessions().find_active(session_id);
+  if ((!report.open_inode_ids.empty() && (session == nullptr || !session->keeps_files_open)) ||
+      retention_end_times_.contains(session_id)) {
     const BackgroundTransaction transaction(leadership);
     RequestContext context{*transaction, caller, session_id, WallTime{}};
     // The key is checked below, and a session at its limit must be able to release files.
     std::ignore = register_session(context);
+    session = shard_.get_sessions().find_active(session_id);
   }
-  SessionTable::Session* session = shard_.get_sessions().find_active(session_id);
   if (session == nullptr || session->key_id != caller.key_id) return now;
   session->last_contact_time = get_time();
   SessionTable::acknowledge_results(*session, report.acknowledged_sequence);

@@ -86,6 +86,7 @@ void Namespace::add_handlers(RpcService& service) {
   service.add_handler(&file_locks, &FileLocks::handle_announce_close);
   service.add_handler(&file_locks, &FileLocks::handle_confirm_locks);
   service.add_handler(&file_locks, &FileLocks::handle_confirm_fence);
+  service.add_handler(&file_locks, &FileLocks::handle_register_holder);
   service.add_handler(&file_locks, &FileLocks::handle_list_holders);
   service.add_handler(&allocator, &InodeAllocator::handle_allocate_run);
   service.add_handler(&directory_watchers, &DirectoryWatchers::handle_watch);

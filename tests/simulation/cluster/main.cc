@@ -19,6 +19,7 @@
 #include "simulation/cluster/fairness_check.h"
 #include "simulation/cluster/final_checks.h"
 #include "simulation/cluster/hooks.h"
+#include "simulation/cluster/idle_client_check.h"
 #include "simulation/cluster/lifecycle_check.h"
 #include "simulation/cluster/lost_grant_check.h"
 #include "simulation/cluster/maintenance_check.h"
@@ -136,6 +137,8 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
     co_await backup.check_restore();
   if (!get_hooks().has_injected_fault && !scenario.should_delete_all_files)
     co_await check_lost_grant(cluster, *client);
+  if (!get_hooks().has_injected_fault && !scenario.should_delete_all_files && draw_boolean(0.3))
+    co_await check_idle_client(cluster, *client, scenario);
   increment_counter("virtual milliseconds", simulator.get_scheduler().get_time() / 1ms);
 }
 

@@ -245,6 +245,16 @@ SIMULATION_TEST_F(ContentLeasing, IdleMountRenewsOnOneShard) {
   EXPECT_EQ(cached_size, 1U);
 }
 
+SIMULATION_TEST_F(ContentLeasing, FirstRenewalDelegatesAShard) {
+  uses_leases = false;
+  CO_ASSERT_OK(co_await start_with_files(4));
+  // The renewal shard has two more renewals in this time.
+  co_await sleep_for(2s);
+  EXPECT_EQ(get_renewal_count(), links.size() + 2);
+  CO_ASSERT_OK(co_await put_bytes(1));
+  EXPECT_EQ(cached_size, 1U);
+}
+
 SIMULATION_TEST_F(ContentLeasing, DelegatedShardWaitsOutAnIsolatedMountAlsoAfterAFailover) {
   CO_ASSERT_OK(co_await start_with_files(4));
   for (const bool should_fail_over : {false, true}) {

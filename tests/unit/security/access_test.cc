@@ -309,6 +309,7 @@ SIMULATION_TEST_F(UserKey, ReachesOnlyTheReviewedMethods) {
                                                GetIncarnationRequest::kMethod,
                                                ConfirmFenceRequest::kMethod,
                                                ListLockHoldersRequest::kMethod,
+                                               RegisterLockHolderRequest::kMethod,
                                                AcquireGrantRequest::kMethod,
                                                RenewGrantsRequest::kMethod,
                                                CommitWriteRequest::kMethod,

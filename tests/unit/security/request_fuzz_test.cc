@@ -82,6 +82,7 @@ class RequestFuzzer {
                                 &RequestFuzzer::send_to_shard<DismissFailedSaveRequest>,
                                 &RequestFuzzer::send_to_shard<ListFailedSavesRequest>,
                                 &RequestFuzzer::send_to_shard<PollRecallsRequest>,
+                                &RequestFuzzer::send_to_shard<RegisterLockHolderRequest>,
                                 &RequestFuzzer::send_to_shard<PollMailboxRequest>,
                                 &RequestFuzzer::send_to_shard<RenewOwnerWatchesRequest>,
                                 &RequestFuzzer::send_to_shard<PunchHoleRequest>,
