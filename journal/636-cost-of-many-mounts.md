@@ -28,11 +28,23 @@ So a save that extends a file by itself must still reach each kernel that has th
 
 ## Measured
 
-Five metadata nodes of four threads, 240 shards, TLS, tmpfs and `-o noleases`. Each cell is one run, at a load of 60 to 450 on 32 cores, so differences under a third mean nothing.
-The cells are metadata CPU, and TCP segments with data, also between the metadata nodes. The idle cluster's 0.26 cores and 2,370 segments a second are subtracted.
+Five metadata nodes of four threads, 240 shards, TLS, tmpfs and `-o noleases`. Each cell is one run, at a load of 60 to 1,300 on 32 cores, so differences under a third mean nothing.
+The cells are metadata CPU in ms, and TCP segments with data, also between the metadata nodes. The idle rate before each step is subtracted. The mounts have files open on 240, 60 and 8 shards.
 
-| Measure | 400 mounts, before | After |
-| --- | --- | --- |
-| A new mount | 27 ms; 369 | 13 ms; 125 |
-| Idle with files open on 60 shards, each second | 1.6 ms; 31 | 0.9 ms; 25 |
-| Idle, 130 s after their close | 0.6 ms; 15 | 0.2 ms; 3 |
+| For each | 100 mounts, before | After | 400, before | After | 2,000, after |
+| --- | --- | --- | --- | --- | --- |
+| New mount | 28; 351 | 12; 122 | 27; 369 | 13; 125 | 26; 363 |
+| First open on a shard | 2.8; 46 | 3.0; 62 | 2.9; 46 | 2.3; 51 | 5.2; 123 |
+| Second of a mount with those files open | 3.3; 58 | 1.7; 32 | 1.6; 31 | 0.9; 25 | 0.7; 19 |
+| The same, 130 to 170 s after their close | | 0.6; 7 | 0.6; 15 | 0.2; 3 | |
+| Second of a mount with one file open, soon after using other shards | 3.2; 96 | 1.5; 36 | 2.0; 57 | 0.9; 22 | |
+| Lock handover | 1.1; 21 | 6.2; 45 | 0.6; 10 | 0.4; 12 | |
+| Create under a quota | 1.1; 27 | 2.8; 64 | 2.5; 57 | 2.2; 59 | |
+| Concurrent extending save | 3.2; 90 | 3.3; 22 | 1.2; 49 | 1.9; 56 | |
+| Sequential extending save | 21; 732 | 22; 443 | 42; 1,931 | 36; 2,191 | |
+
+The first open now includes the search for the shard's leader, which the start of the mount used to make. The code of locks, quotas and awaited saves did not change, so those rows show the noise:
+the run of 100 mounts "after" overlapped that of 2,000. That one overloaded the machine, and I stopped it before its locks and saves, and made none with the earlier build.
+
+The pause between rounds was not measured, because the idle traffic varied by more than its cost. I did not find what the remaining 700 to 1,100 segments a second are after the close; their total hardly depends on the mounts.
+A mount had 13 to 28 connections, with 20 metadata threads. An idle mount with open files still sends a keep-alive to each thread that leads one of their shards.
