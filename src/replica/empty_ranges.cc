@@ -23,6 +23,7 @@ std::string_view EmptyRanges::skip_empty_range(std::string_view key) const {
 
 void EmptyRanges::add_range(std::string begin, std::string end) {
   if (begin >= end) return;
+  gap_end_.clear();
   if (const auto range = find_range(ends_by_begin_, begin); range != ends_by_begin_.end())
     begin = range->first;
   auto range = ends_by_begin_.lower_bound(begin);
@@ -34,7 +35,12 @@ void EmptyRanges::add_range(std::string begin, std::string end) {
 }
 
 void EmptyRanges::exclude_key(std::string_view key) {
-  if (const auto range = find_range(ends_by_begin_, key); range != ends_by_begin_.end()) range->second = key;
+  if (gap_begin_ <= key && key < gap_end_) return;
+  const auto next_range = ends_by_begin_.upper_bound(key);
+  if (next_range != ends_by_begin_.begin() && key < std::prev(next_range)->second)
+    std::prev(next_range)->second = key;
+  gap_begin_ = key;
+  gap_end_ = next_range == ends_by_begin_.end() ? "\xff" : std::string_view(next_range->first);
 }
 
 }  // namespace ridge

@@ -18,6 +18,10 @@ class EmptyRanges {
 
  private:
   std::map<std::string, std::string, std::less<>> ends_by_begin_;  // Disjoint.
+  // No range has a key in [gap_begin_, gap_end_). Puts arrive sorted, so most fall in the gap of the previous
+  // one.
+  std::string gap_begin_;
+  std::string gap_end_;
 };
 
 }  // namespace ridge

@@ -33,6 +33,9 @@ class WarningLogger final : public rocksdb::Logger {
   void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
 
   void Logv(const char* format, va_list arguments) override {
+    // An ingestion inspects its table before the MANIFEST has the table's id. Later openings verify the id.
+    if (should_retain_tables && std::string_view(format).find("without unique ID") != std::string_view::npos)
+      return;
     std::array<char, 1024> message{};
     if (std::vsnprintf(message.data(), message.size(), format, arguments) > 0)
       spdlog::warn("RocksDB in {}: {:?}", directory_, message.data());

@@ -179,6 +179,15 @@ class RocksDbSnapshot final : public StoreSnapshot {
   std::shared_ptr<State> state_;
 };
 
+// A read probes the filter of each table of level 0. Those are small and pinned in the cache, so their
+// filters are not partitioned, which saves a search and a cache lookup for each.
+rocksdb::Options make_ingestion_options(rocksdb::Options options) {
+  auto table_options = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
+  table_options.partition_filters = false;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+  return options;
+}
+
 class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(std::shared_ptr<rocksdb::DB> database, std::shared_ptr<BackgroundStatus> background_status,
@@ -346,7 +355,9 @@ class RocksDbStore final : public KeyValueStore {
     rocksdb::Env& environment = *database_->GetEnv();
     if (!environment.FileExists(path).IsNotFound()) RIDGE_TRY(convert_status(environment.DeleteFile(path)));
 
-    rocksdb::SstFileWriter writer(rocksdb::EnvOptions(), database_->GetOptions(), nullptr, false);
+    const rocksdb::Options options = make_ingestion_options(database_->GetOptions());
+    // With `bytes_per_sync`, a sync of the log does not wait for the whole table.
+    rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, nullptr, false);
     RIDGE_TRY(convert_status(writer.Open(path)));
     for (const auto& [partition_id, partition] : buffer.get_partitions()) {
       for (const WriteBuffer::Item& item : partition.sort_items()) {
@@ -429,6 +440,8 @@ rocksdb::Options make_database_options(const RocksDbOptions& limits) {
   options.allow_fallocate = false;  // A preallocation that fails keeps all the free space of the disk.
 
   options.level0_file_num_compaction_trigger = kIdleCompactionFileCount;
+  // These limit only writes to the memtable, which is not used. kMaxLevelZeroFileCount is the real limit.
+  options.level0_slowdown_writes_trigger = options.level0_stop_writes_trigger = 2 * kMaxLevelZeroFileCount;
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(limits)));
@@ -460,6 +473,8 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& dir
   // Otherwise a store that lost its file CURRENT would open as an empty one.
   database_options.create_if_missing = !has_tables(directory);
 
+  // RocksDB lists the directory before it creates it, and logs that failure.
+  RIDGE_TRY(convert_status(environment->CreateDirIfMissing(directory)));
   rocksdb::DB* opened_database = nullptr;
   if (const Status status = convert_status(rocksdb::DB::Open(database_options, directory, &opened_database));
       !status)

@@ -1,3 +1,7 @@
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+
 #include <filesystem>
 
 #include "base/key_encoding.h"
@@ -106,6 +110,21 @@ TEST_F(RocksDbStoreTest, ReopensWithAPrefixOfWholeBatches) {
   ASSERT_GE(pairs.size(), 1000);
   EXPECT_EQ(pairs.rbegin()->first, make_key('a', static_cast<uint32_t>(pairs.size() - 1)));
   EXPECT_EQ(read_all(*store_->scan("b", "c")).size(), pairs.size());
+}
+
+TEST_F(RocksDbStoreTest, NewStoreLogsNoWarning) {
+  const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(16);
+  const absl::Cleanup restore_logger = [logger = spdlog::default_logger()] {
+    spdlog::set_default_logger(logger);
+  };
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("test", sink));
+  store_.reset();
+  std::filesystem::remove_all(directory_);
+  reopen_store();
+  runtime_.run(write_numbered_batches(0, 20'000));
+  ASSERT_OK(runtime_.run(store_->flush()));
+  store_.reset();
+  EXPECT_EQ(sink->last_formatted(), std::vector<std::string>());
 }
 
 TEST_F(RocksDbStoreTest, RefusesSecondOpen) { EXPECT_ERROR(open_rocksdb_store(directory_), ErrorCode::kIo); }
