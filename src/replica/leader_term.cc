@@ -17,6 +17,9 @@ constexpr uint64_t kWriteOverheadBytes = 80;
 constexpr uint64_t kMaxWriteBytes = kMaxAttachmentSize / 4;
 constexpr Duration kSlowTransactionTime = 100ms;
 constexpr Duration kMaxBackgroundPause = 5s;
+// These admit directory entries, but no inodes, and the pages that a tree job has in progress on one shard.
+constexpr size_t kMaxScannedValueBytes = 16;
+constexpr size_t kMaxScannedPairCount = 24576;
 
 // Abseil's view is a type of its own in Debian's build.
 absl::string_view to_absl(std::string_view text) { return {text.data(), text.size()}; }
@@ -67,6 +70,7 @@ std::optional<std::string> LeaderTerm::read_store(std::string_view key) {
        std::span(cached_reads_).first(std::min(cached_read_count_, cached_reads_.size()))) {
     if (read.key == key) return read.value;
   }
+  if (const auto pair = scanned_pairs_.find(to_absl(key)); pair != scanned_pairs_.end()) return pair->second;
   std::optional<std::string> value = store_.get(key);
   if (value) {
     CachedRead& read = cached_reads_[cached_read_count_++ % cached_reads_.size()];
@@ -74,6 +78,12 @@ std::optional<std::string> LeaderTerm::read_store(std::string_view key) {
     read.value = *value;
   }
   return value;
+}
+
+void LeaderTerm::cache_scanned_pair(std::string_view key, std::string_view value) {
+  if (value.empty() || value.size() > kMaxScannedValueBytes) return;
+  if (scanned_pairs_.size() >= kMaxScannedPairCount) scanned_pairs_.clear();
+  scanned_pairs_.try_emplace(to_absl(key), value);
 }
 
 void LeaderTerm::scan(std::string_view begin, std::string_view end, const ScanVisitor& visitor) {
@@ -98,6 +108,7 @@ void LeaderTerm::scan(std::string_view begin, std::string_view end, const ScanVi
     }
     for (; cursor->is_valid() && (next == nullptr || cursor->get_key() < next->position->first);
          cursor->advance()) {
+      cache_scanned_pair(cursor->get_key(), cursor->get_value());
       if (!visitor(cursor->get_key(), cursor->get_value())) return;
     }
     if (next == nullptr) return;
@@ -118,6 +129,7 @@ void LeaderTerm::write(std::string key, std::optional<std::string> value) {
   const bool was_small = is_small(batch);
   batch.size_bytes += size_bytes;
   overlay_bytes_ += size_bytes;
+  if (!scanned_pairs_.empty() && !RIDGE_IS_BUG_PLANTED("write-keeps-scanned-pair")) scanned_pairs_.erase(key);
   batch.writes.insert_or_assign(std::move(key), std::move(value));
   if (was_small && !is_small(batch)) request_processing_();
   mark_transaction_as_write();
@@ -129,9 +141,10 @@ void LeaderTerm::mark_transaction_as_write() {
 }
 
 Task<> LeaderTerm::commit_transaction() {
+  // Also if the batch already waits for a round, because this request may have shortened the interval.
+  request_processing_();
   // The commit of the open batch proves the leadership, because its entry is appended later than now.
   if (required_batch_ == batches_.back().sequence) return wait_for_result(required_batch_, 0);
-  request_processing_();
   if (RIDGE_IS_BUG_PLANTED("read-from-deposed-leader")) return wait_for_result(required_batch_, 0);
   const bool is_current = node_.is_leader() && node_.get_term() == term_;
   return wait_for_result(required_batch_, is_current ? node_.request_read() : UINT64_MAX);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <deque>
@@ -71,6 +72,7 @@ class LeaderTerm final : public Leadership, private Transaction {
   void erase(std::string key) override { write(std::move(key), std::nullopt); }
 
   std::optional<std::string> read_store(std::string_view key);
+  void cache_scanned_pair(std::string_view key, std::string_view value);
   void write(std::string key, std::optional<std::string> value);
   bool is_small(const Batch& batch) const { return batch.size_bytes < options_.fragment_bytes / 2; }
   void depend_on(const Batch& batch) { required_batch_ = std::max(required_batch_, batch.sequence); }
@@ -94,6 +96,9 @@ class LeaderTerm final : public Leadership, private Transaction {
   // time.
   std::array<CachedRead, 4> cached_reads_;
   size_t cached_read_count_ = 0;  // Since a batch last left the overlay.
+  // Small pairs that scans have read from the store, because a lookup or a removal usually follows a listing.
+  // write() erases its key.
+  absl::flat_hash_map<std::string, std::string> scanned_pairs_;
   uint64_t confirmed_read_ = 0;
   std::array<Condition, 2> read_confirmed_;  // By the parity of the read sequence number.
 

@@ -127,7 +127,11 @@ class PageRemover {
 }  // namespace
 
 Task<Status> remove_tree_files(TreeStep& step, std::span<const NamedEntry> files, TreePageResult& result) {
-  co_return co_await PageRemover(step, result).remove_files(files);
+  // In this order, consecutive files share blocks of the store, and their keys are written in ascending
+  // order.
+  std::vector<NamedEntry> sorted_files(files.begin(), files.end());
+  std::ranges::stable_sort(sorted_files, {}, [](const NamedEntry& file) { return file.entry.inode_id; });
+  co_return co_await PageRemover(step, result).remove_files(sorted_files);
 }
 
 Task<Status> remove_tree_entry(TreeStep& step, const NamedEntry& named) {
