@@ -146,6 +146,8 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [636](636-cost-of-many-mounts.md) The cost of many mounts
 - [580](580-fair-queues.md) Fair queues, and scans that yield
 - [581](581-rate-limits.md) `ridge limit`
+- [665](665-readers-beside-a-burst.md) Readers beside a burst
+- [666](666-cheaper-removal.md) A cheaper removal
 - [590](590-trash.md) Trash
 - [610](610-lifecycle-rules.md) Lifecycle rules
 

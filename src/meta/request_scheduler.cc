@@ -1,5 +1,7 @@
 #include "meta/request_scheduler.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
@@ -28,6 +30,17 @@ constexpr Duration kActivityTimeout = 2s;
 constexpr Duration kCountingPeriod = 100ms;
 // Clients are unequal if one sends this many times the requests of another.
 constexpr uint64_t kUnequalRequestRatio = 16;
+// After a short slice, the work that it and the network have caused runs first, within these limits. A
+// message takes several passes of the loop from its socket to the next one, and then waits for one slice, not
+// for each.
+constexpr int kMaxDrainPassCount = 8;
+constexpr Duration kMaxDrainTime = 500us;
+// Rounds would then follow each other faster and cost more, so they are spaced while there is a backlog.
+constexpr Duration kMaxRoundInterval = 4ms;
+// An urgent request suspends the spacing for this long. It takes this many requests to earn one.
+constexpr Duration kUrgencyDuration = 2ms;
+constexpr uint64_t kUrgencyCost = 64;
+constexpr uint64_t kMaxUrgencyBudget = 16 * kUrgencyCost;
 
 // Reads only the user and the session of the RequestHeader. The handler reports a malformed request.
 FlowId peek_flow_id(std::string_view fields) {
@@ -75,19 +88,19 @@ struct RequestScheduler::Turn : FairQueue::Entry {
 };
 
 template <typename... Requests>
-void RequestScheduler::add_methods(bool is_save) {
+void RequestScheduler::add_methods(MethodKind kind) {
   static_assert((std::same_as<boost::pfr::tuple_element_t<0, Requests>, RequestHeader> && ...));
-  (method_costs_.emplace(Requests::kMethod, MethodCost{.is_save = is_save}), ...);
+  (method_costs_.emplace(Requests::kMethod, MethodCost{.kind = kind}), ...);
 }
 
 RequestScheduler::RequestScheduler() {
   add_methods<LookupRequest, GetInodeRequest, GetLayoutRequest, GetLinksRequest, ReadDirectoryRequest,
-              GetXattrRequest, ListXattrsRequest, SetXattrRequest, SetAttributesRequest, CreateRequest,
-              LinkRequest, RemoveRequest, RenameRequest, PunchHoleRequest, ChangeMirrorsRequest,
-              CreateStagingFileRequest, ReplaceContentsRequest>(/*is_save=*/false);
-  add_methods<ListTrashRequest, RestoreTrashRequest, PurgeTrashRequest, SetTrashRetentionRequest,
-              GetTrashRetentionRequest>(/*is_save=*/false);
-  add_methods<CommitWriteRequest, CommitRedundancyRequest>(/*is_save=*/true);
+              GetXattrRequest, ListXattrsRequest, ListTrashRequest, GetTrashRetentionRequest>(
+      MethodKind::kRead);
+  add_methods<SetXattrRequest, SetAttributesRequest, CreateRequest, LinkRequest, RemoveRequest, RenameRequest,
+              PunchHoleRequest, ChangeMirrorsRequest, CreateStagingFileRequest, ReplaceContentsRequest,
+              RestoreTrashRequest, PurgeTrashRequest, SetTrashRetentionRequest>(MethodKind::kChange);
+  add_methods<CommitWriteRequest, CommitRedundancyRequest>(MethodKind::kSave);
   tasks_.spawn(run_turns());
 }
 
@@ -98,9 +111,10 @@ std::optional<Task<>> RequestScheduler::admit_request(const Identity& caller, Me
   FlowId flow_id = peek_flow_id(message.fields.view());
   if (caller.role == Role::kUser) flow_id.user_id = caller.user_id;
   count_request(flow_id);
+  const bool is_urgent = claim_urgency(flow_id.user_id, cost->second.get_class_id());
   // A recall may wait for a save, which therefore is not queued behind its client's other requests.
-  if (cost->second.is_save) flow_id.client_id = ~flow_id.client_id;
-  return wait_for_request_turn(flow_id, cost->second);
+  if (cost->second.kind == MethodKind::kSave) flow_id.client_id = ~flow_id.client_id;
+  return wait_for_request_turn(flow_id, cost->second, is_urgent);
 }
 
 void RequestScheduler::count_request(FlowId flow_id) {
@@ -116,19 +130,40 @@ void RequestScheduler::count_request(FlowId flow_id) {
     }
     is_contended |= max_count / kUnequalRequestRatio >= min_count;
     request_counts_.clear();
+    class_request_counts_.clear();
+    period_request_count_ = 0;
     period_end_time_ = last_request_time_ + kCountingPeriod;
   }
   ++request_counts_[flow_id.client_id];
   if (is_contended) contention_end_time_ = last_request_time_ + kActivityTimeout;
 }
 
-Task<> RequestScheduler::wait_for_request_turn(FlowId flow_id, MethodCost& cost) {
+bool RequestScheduler::claim_urgency(uint32_t user_id, uint8_t class_id) {
+  urgency_budget_ = std::min(urgency_budget_ + 1, kMaxUrgencyBudget);
+  const uint64_t class_count = ++class_request_counts_[{user_id, class_id}];
+  if (class_count * kUnequalRequestRatio > ++period_request_count_ || urgency_budget_ < kUrgencyCost)
+    return false;
+  urgency_budget_ -= kUrgencyCost;
+  return !RIDGE_IS_BUG_PLANTED("light-user-waits-for-round");
+}
+
+Duration RequestScheduler::adjust_round_interval(Duration host_interval) const {
+  const TimePoint now = get_time();
+  if (now < urgency_end_time_) return {};
+  if (now >= contention_end_time_) return host_interval;
+  return std::max(host_interval, std::min(queued_time_ / 2, kMaxRoundInterval));
+}
+
+Task<> RequestScheduler::wait_for_request_turn(FlowId flow_id, MethodCost& cost, bool is_urgent) {
   Turn turn;
   turn.cost = cost.mean_time.count();
-  requests_.push_entry(flow_id, turn);
+  requests_.push_entry(flow_id, turn, cost.get_class_id());
+  queued_time_ += Duration(turn.cost);
+  const absl::Cleanup subtract_cost = [&] { queued_time_ -= Duration(turn.cost); };
   turn_requested_.notify_all();
   co_await turn.started.wait();
   switch_measurement(&cost);
+  if (is_urgent) urgency_end_time_ = measurement_start_time_ + kUrgencyDuration;
 }
 
 Task<> RequestScheduler::wait_for_scan_turn() {
@@ -160,7 +195,8 @@ Task<> RequestScheduler::run_turns() {
 }
 
 Task<> RequestScheduler::run_request_slice() {
-  Duration time_left = get_time() < contention_end_time_ ? kShortSliceTime : kLongSliceTime;
+  const bool is_contended = get_time() < contention_end_time_;
+  Duration time_left = is_contended ? kShortSliceTime : kLongSliceTime;
   for (size_t count = 0; count < kMaxSliceRequestCount && time_left > 0s; ++count) {
     auto* turn = static_cast<Turn*>(requests_.find_front());
     if (turn == nullptr) break;
@@ -173,6 +209,9 @@ Task<> RequestScheduler::run_request_slice() {
   last_slice_time_ = {};
   co_await yield_now();
   switch_measurement(nullptr);
+  if (!is_contended || RIDGE_IS_BUG_PLANTED("slice-in-every-pass")) co_return;
+  const TimePoint deadline = get_time() + kMaxDrainTime;
+  for (int count = 0; count < kMaxDrainPassCount && get_time() < deadline; ++count) co_await yield_now();
 }
 
 Task<> RequestScheduler::run_scan_step() {

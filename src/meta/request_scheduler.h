@@ -22,18 +22,29 @@ class RequestScheduler {
                                       const ReceivedMessage& message);
   // Call it before each step of a scan. The step ends at its next suspension.
   Task<> wait_for_scan_turn();
+  // Returns the least time between two rounds of Raft, given the one for the host's load. It is longer while
+  // a backlog keeps the thread busy anyway, and zero just after an urgent request has started.
+  Duration adjust_round_interval(Duration host_interval) const;
 
  private:
   struct Turn;
+  enum class MethodKind : uint8_t { kRead, kChange, kSave };
   struct MethodCost {
+    // Each client of a large job sends a thread fewer requests than one reader does, so only the class
+    // separates them if they have the same user.
+    uint8_t get_class_id() const { return kind == MethodKind::kRead ? 0 : 1; }
+
     Duration mean_time = 10us;
-    bool is_save = false;
+    MethodKind kind = MethodKind::kRead;
   };
 
   template <typename... Requests>
-  void add_methods(bool is_save);
-  Task<> wait_for_request_turn(FlowId flow_id, MethodCost& cost);
+  void add_methods(MethodKind kind);
+  Task<> wait_for_request_turn(FlowId flow_id, MethodCost& cost, bool is_urgent);
   void count_request(FlowId flow_id);
+  // Counts the request. Returns true if its user sends few of that class, and the budget allows a round for
+  // it.
+  bool claim_urgency(uint32_t user_id, uint8_t class_id);
   // Charges the time since the last call to the method of that call.
   void switch_measurement(MethodCost* next_cost);
   Task<> run_turns();
@@ -42,6 +53,7 @@ class RequestScheduler {
 
   absl::node_hash_map<MethodId, MethodCost> method_costs_;
   FairQueue requests_;
+  Duration queued_time_{};  // The sum of the costs in `requests_`.
   WaiterList scans_;
   Condition turn_requested_;
 
@@ -54,6 +66,11 @@ class RequestScheduler {
 
   // By client id, in the present period.
   absl::flat_hash_map<uint64_t, uint64_t> request_counts_;
+  // By user and class, in the present period.
+  absl::flat_hash_map<std::pair<uint32_t, uint8_t>, uint64_t> class_request_counts_;
+  uint64_t period_request_count_ = 0;
+  uint64_t urgency_budget_ = 0;  // In requests.
+  TimePoint urgency_end_time_ = TimePoint::min();
   TimePoint period_end_time_ = TimePoint::min();
   std::optional<uint32_t> last_user_id_;
   TimePoint contention_end_time_ = TimePoint::min();

@@ -233,6 +233,8 @@ class ShardHost::Implementation {
                                           scheduler_);
   }
 
+  const RequestScheduler& get_scheduler() const { return scheduler_; }
+
  private:
   Task<Result<KeepAliveReply>> handle_keep_alive(const Identity& identity, KeepAliveRequest request) {
     if (request.reports.size() > kMaxShardCount) {
@@ -276,6 +278,10 @@ Task<> ShardHost::finish_restore(Leadership& leadership, std::unique_ptr<LeaderS
 
 std::unique_ptr<LeaderService> ShardHost::create_service(Leadership& leadership) {
   return implementation_->create_service(leadership);
+}
+
+Duration ShardHost::adjust_round_interval(Duration host_interval) const {
+  return implementation_->get_scheduler().adjust_round_interval(host_interval);
 }
 
 }  // namespace ridge

@@ -24,6 +24,8 @@ class ShardHost {
   // Call it before create_service(). For a shard that was restored from a backup, it replays the change log,
   // and keeps the LeaderService of that work in `service` meanwhile.
   Task<> finish_restore(Leadership& leadership, std::unique_ptr<LeaderService>& service);
+  // See RequestScheduler::adjust_round_interval().
+  Duration adjust_round_interval(Duration host_interval) const;
 
  private:
   class Implementation;

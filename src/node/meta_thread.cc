@@ -47,6 +47,11 @@ class MetaThread {
     replica_options.is_store_replaced = is_store_replaced;
     replica_options.authorize_export = std::bind_front(&MetaThread::confirm_key, this);
     replica_options.handle_leader_change = std::bind_front(&MetaThread::notify_leader_waiters, this);
+    replica_options.get_round_interval = [this] {
+      const auto& get_host_interval = options_.replica.get_round_interval;
+      const Duration interval = get_host_interval ? get_host_interval() : Duration();
+      return shard_host_ ? shard_host_->adjust_round_interval(interval) : interval;
+    };
     // The log may need the space in order to open.
     TaskGroup reclaim_task;
     reclaim_task.spawn(reclaim_store_space(*store_, options_.data_directory, identity_.thread_count));

@@ -26,7 +26,11 @@ class RoundPacer {
   TimePoint get_wake_time() const { return delayed_shard_ids_.empty() ? TimePoint::max() : next_round_time_; }
   // Adds the groups that have waited to `shard_ids`, if the pass may start a round.
   void begin_pass(absl::btree_set<ShardId>& shard_ids) {
-    may_start_round_ = get_time() >= next_round_time_;
+    const TimePoint now = get_time();
+    // The interval may have become shorter since the last round.
+    if (now < next_round_time_)
+      next_round_time_ = std::min(next_round_time_, last_round_time_ + get_interval_());
+    may_start_round_ = now >= next_round_time_;
     if (!may_start_round_) return;
     shard_ids.merge(std::exchange(delayed_shard_ids_, {}));
     if (group_count_ > 0) previous_group_count_ = std::exchange(group_count_, 0);
@@ -38,14 +42,16 @@ class RoundPacer {
       delayed_shard_ids_.insert(shard_id);
     } else if (has_messages && get_interval_) {
       const int active_count = std::min(++group_count_, previous_group_count_);
+      last_round_time_ = get_time();
       next_round_time_ =
-          get_time() + std::min(get_interval_(), active_count * active_count * kMaxLoneInterval);
+          last_round_time_ + std::min(get_interval_(), active_count * active_count * kMaxLoneInterval);
     }
   }
 
  private:
   std::function<Duration()> get_interval_;
   absl::btree_set<ShardId> delayed_shard_ids_;
+  TimePoint last_round_time_;
   TimePoint next_round_time_ = TimePoint::min();
   bool may_start_round_ = true;
   int group_count_ = 0;  // Of the last round.

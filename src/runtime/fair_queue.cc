@@ -17,52 +17,57 @@ Child& FairQueue::Level<Child>::get_child(uint64_t id) {
 }
 
 template <typename Child>
-void FairQueue::Level<Child>::charge_front(uint64_t cost) {
-  Node& child = *order.begin();
-  order.erase(order.begin());
-  served_time = child.virtual_time;
-  child.virtual_time += cost;
-  order.insert(child);
-}
-
-template <typename Child>
-void FairQueue::Level<Child>::erase_front() {
-  const uint64_t id = order.begin()->id;
-  order.erase(order.begin());
-  children.erase(id);
-}
-
-void FairQueue::push_entry(FlowId flow_id, Entry& entry) {
-  if (RIDGE_IS_BUG_PLANTED("fair-queue-ignores-flows")) flow_id = {};
-  users_.get_child(flow_id.user_id).clients.get_child(flow_id.client_id).entries.push_back(entry);
-}
-
-FairQueue::Entry* FairQueue::find_front() {
-  for (; !users_.order.empty(); users_.erase_front()) {
-    for (Level<ClientNode>& clients = users_.get_front().clients; !clients.order.empty();
-         clients.erase_front()) {
-      if (!clients.get_front().entries.empty()) return &clients.get_front().entries.front();
-    }
+FairQueue::Entry* FairQueue::Level<Child>::find_front() {
+  while (!order.empty()) {
+    auto& child = static_cast<Child&>(*order.begin());
+    if (Entry* entry = child.find_front()) return entry;
+    const uint64_t child_id = child.id;
+    order.erase(order.begin());
+    children.erase(child_id);
   }
   return nullptr;
 }
 
-void FairQueue::pop_front() {
-  Level<ClientNode>& clients = users_.get_front().clients;
-  const uint64_t cost = clients.get_front().entries.front().cost;
-  clients.get_front().entries.pop_front();
-  clients.charge_front(cost);
-  users_.charge_front(cost);
-}
-
-uint64_t FairQueue::sum_costs() const {
-  uint64_t cost = 0;
-  for (const auto& [user_id, user] : users_.children) {
-    for (const auto& [client_id, client] : user.clients.children) {
-      for (const Entry& entry : client.entries) cost += entry.cost;
-    }
-  }
+template <typename Child>
+uint64_t FairQueue::Level<Child>::pop_front() {
+  auto& child = static_cast<Child&>(*order.begin());
+  const uint64_t cost = child.pop_front();
+  order.erase(order.begin());
+  served_time = child.virtual_time;
+  child.virtual_time += cost;
+  order.insert(child);
   return cost;
 }
+
+template <typename Child>
+uint64_t FairQueue::Level<Child>::sum_costs() const {
+  uint64_t cost = 0;
+  for (const auto& [child_id, child] : children) cost += child.sum_costs();
+  return cost;
+}
+
+uint64_t FairQueue::ClientNode::pop_front() {
+  const uint64_t cost = entries.front().cost;
+  entries.pop_front();
+  return cost;
+}
+
+uint64_t FairQueue::ClientNode::sum_costs() const {
+  uint64_t cost = 0;
+  for (const Entry& entry : entries) cost += entry.cost;
+  return cost;
+}
+
+void FairQueue::push_entry(FlowId flow_id, Entry& entry, uint8_t class_id) {
+  if (RIDGE_IS_BUG_PLANTED("fair-queue-ignores-flows")) flow_id = {};
+  if (RIDGE_IS_BUG_PLANTED("fair-queue-ignores-classes")) class_id = 0;
+  users_.get_child(flow_id.user_id).get_child(class_id).get_child(flow_id.client_id).entries.push_back(entry);
+}
+
+FairQueue::Entry* FairQueue::find_front() { return users_.find_front(); }
+
+void FairQueue::pop_front() { users_.pop_front(); }
+
+uint64_t FairQueue::sum_costs() const { return users_.sum_costs(); }
 
 }  // namespace ridge

@@ -10,8 +10,9 @@
 
 namespace ridge {
 
-// Serves equal costs to each user, and within a user to each client (start-time fair queueing on two levels).
-// The entries of one flow keep their order. An idle flow earns no credit.
+// Serves equal costs to each user, within a user to each class, and within a class to each client (start-time
+// fair queueing on three levels). The entries of one flow and class keep their order. An idle flow earns no
+// credit.
 class FairQueue {
  public:
   // Destroying it removes it from the queue.
@@ -20,7 +21,7 @@ class FairQueue {
     uint64_t cost = 0;
   };
 
-  void push_entry(FlowId flow_id, Entry& entry);
+  void push_entry(FlowId flow_id, Entry& entry, uint8_t class_id = 0);
   // Returns null if the queue is empty.
   Entry* find_front();
   // Removes the result of the preceding find_front(), and charges its cost.
@@ -39,11 +40,12 @@ class FairQueue {
 
   // A child without entries stays until its turn, so that its last cost still counts if it returns.
   template <typename Child>
-  struct Level {
+  struct Level : Node {
     Child& get_child(uint64_t id);
-    Child& get_front() { return static_cast<Child&>(*order.begin()); }
-    void charge_front(uint64_t cost);
-    void erase_front();
+    Entry* find_front();
+    // Returns the cost of the removed entry.
+    uint64_t pop_front();
+    uint64_t sum_costs() const;
 
     absl::node_hash_map<uint64_t, Child> children;
     boost::intrusive::multiset<Node> order;
@@ -51,11 +53,14 @@ class FairQueue {
   };
 
   struct ClientNode : Node {
+    Entry* find_front() { return entries.empty() ? nullptr : &entries.front(); }
+    uint64_t pop_front();
+    uint64_t sum_costs() const;
+
     boost::intrusive::list<Entry, boost::intrusive::constant_time_size<false>> entries;
   };
-  struct UserNode : Node {
-    Level<ClientNode> clients;
-  };
+  using ClassNode = Level<ClientNode>;
+  using UserNode = Level<ClassNode>;
 
   Level<UserNode> users_;
 };

@@ -57,6 +57,49 @@ Task<> check_scan_pacing() {
   EXPECT_GT(step_count, 10U) << "starved scan";
 }
 
+Task<> wait_for_turn(RequestScheduler& scheduler, MethodId method, uint32_t user_id, uint64_t client_id,
+                     uint64_t& started_count) {
+  const LookupRequest request{.header = {{user_id}, SessionId{client_id}}};
+  Task<> turn =
+      scheduler.admit_request({.role = Role::kMount}, method, {Bytes::copy_from(encode(request))}).value();
+  co_await turn;
+  ++started_count;
+}
+
+// Each client of the burst has one waiting request, so equal shares for clients give the order of arrival.
+Task<> check_reader_beside_burst() {
+  constexpr uint64_t kClientCount = 4000;
+  // As a message needs from one socket to the next.
+  constexpr int kPassCount = 6;
+  RequestScheduler scheduler;
+  uint64_t started_count = 0;
+  TaskGroup burst;
+  for (uint64_t id = 1; id <= kClientCount; ++id)
+    burst.spawn(wait_for_turn(scheduler, CreateRequest::kMethod, kRunawayUserId, id, started_count));
+  co_await wait_for_turn(scheduler, LookupRequest::kMethod, kAnalystUserId, 0, started_count);
+  EXPECT_EQ(scheduler.adjust_round_interval(1ms), 0ms) << "light user waits for a round";
+
+  int slice_count = 0;
+  for (int index = 0; index < kPassCount; ++index) {
+    const uint64_t previous_count = started_count;
+    co_await yield_now();
+    if (started_count > previous_count) ++slice_count;
+  }
+  // The first is the rest of the analyst's own slice.
+  EXPECT_LE(slice_count, 2) << "slices delay a message";
+
+  co_await wait_for_turn(scheduler, LookupRequest::kMethod, kRunawayUserId, 0, started_count);
+  EXPECT_LT(started_count, kClientCount / 2) << "read waits behind changes";
+  co_await burst.join();
+  co_await sleep_for(10ms);
+  EXPECT_EQ(scheduler.adjust_round_interval(0ms), 0ms) << "rounds are spaced without a backlog";
+  for (uint64_t id = 1; id <= kClientCount; ++id)
+    burst.spawn(wait_for_turn(scheduler, CreateRequest::kMethod, kRunawayUserId, id, started_count));
+  EXPECT_GT(scheduler.adjust_round_interval(0ms), 0ms) << "rounds are not spaced during a backlog";
+  burst.cancel_all();
+  EXPECT_EQ(scheduler.adjust_round_interval(0ms), 0ms) << "cancelled requests count as a backlog";
+}
+
 class FairnessCheck {
  public:
   explicit FairnessCheck(Simulator& simulator)
@@ -67,6 +110,7 @@ class FairnessCheck {
     get_hooks().has_injected_fault = true;
     CO_ASSERT_OK(co_await cluster_.start());
     co_await check_scan_pacing();
+    co_await check_reader_beside_burst();
     co_await check_metadata_queue();
     co_await check_disk_queue();
     co_await check_drain();
