@@ -89,6 +89,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [253](253-segments-by-lifetime.md) Churn on a nearly full cluster
 - [254](254-removing-the-disk-window.md) Removing the disk window and aligned flushes
 - [435](435-disk-presence.md) When a disk is gone
+- [660](660-rotating-disks.md) Rotating disks
 
 ## Metadata replication and backups
 

@@ -178,7 +178,7 @@ void add_server_processes(CommandLine& command_line) {
       ->type_name("NAME");
   storage
       .add_option("--media", arguments->media,
-                  "flash or disk (default: disk if the pool's name starts with disk or hdd)")
+                  "flash or disk (default: disk if the kernel reports a physical rotating disk)")
       ->type_name("KIND");
   add_parsed_option(storage, "--capacity", arguments->target_capacity_bytes, parse_size,
                     "Capacity of each target (default: its file system)")

@@ -25,6 +25,8 @@ std::string format_node_config(const NodeConfig& config) {
   text += format_transport_settings(config.node.transport);
   if (!config.is_http_enabled) text += "http = false\n";
   add_duration("failure_delay", config.root.failure_delay, defaults.root.failure_delay);
+  for (const auto& [pool_name, delay] : config.root.pool_failure_delays)
+    add_duration("pool_failure_delay." + pool_name, delay, 0s);
   add_duration("meta_failure_delay", config.root.meta_failure_delay, defaults.root.meta_failure_delay);
   add_duration("disk_timeout", config.root.disk_timeout, defaults.root.disk_timeout);
   add_duration("scrub_interval", config.target.scrub_interval, defaults.target.scrub_interval);
@@ -36,6 +38,8 @@ std::string format_node_config(const NodeConfig& config) {
   add_integer("meta_cache_size", config.meta_cache_bytes, defaults.meta_cache_bytes);
   add_integer("target_capacity", config.target.capacity_bytes, defaults.target.capacity_bytes);
   add_integer("target_cache_size", config.target.cache_bytes, defaults.target.cache_bytes);
+  add_integer("target_index_size", config.target.max_index_bytes, defaults.target.max_index_bytes);
+  if (!config.media.empty()) text += fmt::format("media = {}\n", quote_setting(config.media));
   add_integer("storage_thread_count", config.storage_thread_count, defaults.storage_thread_count);
   add_integer("max_backlog_size", config.target.max_backlog_bytes, defaults.target.max_backlog_bytes);
   text +=

@@ -6,6 +6,7 @@
 #include <climits>
 #include <filesystem>
 
+#include "config/block_device.h"
 #include "config/settings.h"
 #include "config/small_file.h"
 #include "layout/pools.h"
@@ -34,6 +35,11 @@ void read_meta_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_path("data_directory", config.data_directory);
   reader.read_size("meta_cache_size", config.meta_cache_bytes);
   reader.read_duration("failure_delay", config.root.failure_delay);
+  reader.read_durations("pool_failure_delay", config.root.pool_failure_delays);
+  for (const auto& [pool_name, delay] : config.root.pool_failure_delays) {
+    if (const Status status = validate_pool_name(pool_name); !status)
+      reader.reject_value("pool_failure_delay", status.error().message);
+  }
   reader.read_duration("meta_failure_delay", config.root.meta_failure_delay);
   reader.read_duration("disk_timeout", config.root.disk_timeout);
   reader.read_count("placement_group_size", config.root.placement_group_size, 0, 1'000'000);
@@ -58,6 +64,7 @@ void read_storage_settings(SettingsReader& reader, NodeConfig& config) {
   reader.read_paths("targets", config.target_directories);
   reader.read_size("target_capacity", config.target.capacity_bytes);
   reader.read_size("target_cache_size", config.target.cache_bytes);
+  reader.read_size("target_index_size", config.target.max_index_bytes);
   reader.read_count("storage_thread_count", config.storage_thread_count, 1, 64);
   // Files of release 0.1 may have this key.
   uint64_t ignored_size = 0;
@@ -137,19 +144,21 @@ Result<StorageServerOptions> make_storage_server_options(const NodeConfig& confi
   if (!config.media.empty() && config.media != "flash" && config.media != "disk")
     return make_error(ErrorCode::kInvalidArgument, "invalid media {:?}: expected flash or disk",
                       config.media);
-  const bool has_disk_name = config.pool_name.starts_with("disk") || config.pool_name.starts_with("hdd");
-  StorageServerOptions options{
-      .node = config.node,
-      .failure_domain = config.failure_domain,
-      .thread_count = config.storage_thread_count,
-      .pool_name = config.pool_name,
-      .is_rotational = config.media.empty() ? has_disk_name : config.media == "disk"};
+  // One answer for all targets, because the disk of a directory may not be mounted yet.
+  const bool is_rotational =
+      config.media.empty() ? std::ranges::any_of(config.target_directories, is_directory_on_rotating_disk)
+                           : config.media == "disk";
+  StorageServerOptions options{.node = config.node,
+                               .failure_domain = config.failure_domain,
+                               .thread_count = config.storage_thread_count,
+                               .pool_name = config.pool_name};
   if (options.node.name.empty()) options.node.name = get_host_name();
   if (options.node.address.host.empty()) options.node.address.host = get_host_name();
   if (options.node.address.port == 0) options.node.address.port = kDefaultStoragePort;
   for (const std::string& directory : config.target_directories) {
     // The root group identifies a target by its directory, so every spelling must give the same text.
     options.targets.push_back(config.target);
+    options.targets.back().is_rotational = is_rotational;
     options.targets.back().directory =
         (std::filesystem::absolute(directory) / "").lexically_normal().parent_path();
   }

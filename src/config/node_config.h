@@ -26,7 +26,7 @@ struct NodeConfig {
   // Storage servers.
   std::string failure_domain;
   std::string pool_name;
-  std::string media;  // "flash" or "disk". Empty follows the name of the pool.
+  std::string media;  // "flash" or "disk". Empty follows the kernel.
   std::vector<std::string> target_directories;
   uint32_t storage_thread_count = 1;
   TargetOptions target;  // For each target. It has no directory.

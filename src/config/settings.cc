@@ -13,6 +13,17 @@
 
 namespace ridge {
 
+namespace {
+
+Result<Duration> parse_duration_value(const toml::node& node, bool allows_zero) {
+  if (!node.is_integer() && !node.is_string())
+    return Error{ErrorCode::kInvalidArgument, "expected a duration like \"30s\""};
+  return (allows_zero ? parse_duration : parse_positive_duration)(
+      node.is_string() ? node.as_string()->get() : std::to_string(node.as_integer()->get()));
+}
+
+}  // namespace
+
 Result<Address> parse_node_address(std::string_view text, uint16_t default_port) {
   if (text.find_first_of(",; \t/") != std::string_view::npos ||
       (!text.starts_with('[') && std::ranges::count(text, ':') > 1)) {
@@ -119,11 +130,15 @@ void SettingsReader::read_size(std::string_view key, uint64_t& value) {
 
 void SettingsReader::read_duration(std::string_view key, Duration& value, bool allows_zero) {
   const toml::node* node = document_->find_value(key);
+  if (node != nullptr) store_parsed(key, parse_duration_value(*node, allows_zero), value);
+}
+
+void SettingsReader::read_durations(std::string_view key, std::map<std::string, Duration>& values) {
+  const toml::node* node = document_->find_value(key);
   if (node == nullptr) return;
-  if (!node->is_integer() && !node->is_string()) return reject_value(key, "expected a duration like \"30s\"");
-  const Result<Duration> duration = (allows_zero ? parse_duration : parse_positive_duration)(
-      node->is_string() ? node->as_string()->get() : std::to_string(node->as_integer()->get()));
-  store_parsed(key, duration, value);
+  if (!node->is_table()) return reject_value(key, "expected a table like { name = \"30s\" }");
+  for (const auto& [name, value] : *node->as_table())
+    store_parsed(key, parse_duration_value(value, false), values[std::string(name.str())]);
 }
 
 void SettingsReader::read_address(std::string_view key, Address& value) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -39,6 +40,8 @@ class SettingsReader {
   void read_size(std::string_view key, uint64_t& value);
   // An integer number of seconds, or a string for parse_duration(). Zero is invalid.
   void read_duration(std::string_view key, Duration& value, bool allows_zero = false);
+  // A table of such durations.
+  void read_durations(std::string_view key, std::map<std::string, Duration>& values);
   // The port defaults to 0.
   void read_address(std::string_view key, Address& value);
   // A relative path starts at the directory of the file.

@@ -44,7 +44,6 @@ struct StorageServerOptions {
   // The most event loops over which the targets are spread. Each has its own port.
   uint32_t thread_count = 1;
   std::string pool_name;  // Of all targets. Empty means the cluster's default pool.
-  bool is_rotational = false;
 };
 
 }  // namespace ridge

@@ -44,7 +44,7 @@ class StorageThread {
                       .address = {options.node.address.host, server_.get_local_address().port},
                       .max_format_version = options.node.transport.max_format_version,
                       .pool_name = options.pool_name,
-                      .is_rotational = options.is_rotational} {}
+                      .is_rotational = std::ranges::any_of(options.targets, &TargetOptions::is_rotational)} {}
 
   Task<Status> run(uint32_t thread_index, uint32_t thread_count) {
     for (size_t index = thread_index; index < options_.targets.size(); index += thread_count) {

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "layout/media.h"
 #include "layout/pools.h"
 #include "report/server_summary.h"
 
@@ -58,19 +59,20 @@ std::vector<Json> list_pool_rows(const GetClusterStatusReply& status) {
   std::vector<Json> rows;
   for (const PoolInfo& pool : status.map.pools) {
     StorageSummary summary;
-    bool is_rotational = false;
+    bool is_disk_tier = false;
     for (size_t index = 0; index < status.targets.size(); ++index) {
       const TargetInfo& target = status.map.targets.at(index);
       if (target.pool_id != pool.id) continue;
       summary.add_target(target, status.targets[index]);
-      is_rotational |= target.is_rotational && target.state != TargetState::kFailed;
+      is_disk_tier |= is_on_disk_tier(status.map, target) && target.state != TargetState::kFailed;
     }
     rows.push_back({{"name", pool.name},
                     {"target_count", summary.up_target_count + summary.down_target_count},
                     {"capacity_bytes", summary.capacity_bytes},
                     {"stored_bytes", summary.stored_bytes},
                     {"available_bytes", summary.available_bytes},
-                    {"media", is_rotational ? "disk" : "flash"},
+                    {"media", is_disk_tier ? "disk" : "flash"},
+                    {"rotational", is_pool_rotational(status.map, pool.id)},
                     {"domain_count", count_usable_domains(status.map, pool.id)},
                     {"placement_group_count", list_group_servers(status.map, pool.id).size()},
                     {"default", pool.id == kDefaultPool}});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "base/units.h"
@@ -10,6 +11,8 @@ namespace ridge {
 struct RootOptions {
   // How long a target is kDown before it is kFailed and its blobs are rebuilt. Longer than a reboot.
   Duration failure_delay = 10min;
+  // Replaces it for the named pools. In other pools, a rotating target has three times `failure_delay`.
+  std::map<std::string, Duration> pool_failure_delays;
   // How long a metadata node is down before its replicas move to other nodes.
   Duration meta_failure_delay = 10min;
   // A target with a disk operation that is older than this is kDown.

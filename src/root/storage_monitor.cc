@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "root/probing.h"
 #include "root/target_rules.h"
 
@@ -20,6 +21,8 @@ constexpr int kDownDurationStepCount = 8;
 // A mass outage is more likely a switch or a power feed than lost disks, and its repair would overload the
 // survivors, so the failure delay runs this much slower. It still ends, so that repair needs no operator.
 constexpr int kMassOutageDelayFactor = 12;
+// A server with rotating disks takes minutes longer to start, and its rebuild costs far more.
+constexpr int kRotationalDelayFactor = 3;
 
 std::string_view get_state_name(const TargetInfo& target) {
   if (target.state == TargetState::kUp)
@@ -36,6 +39,15 @@ Result<TargetStatus> find_answer(const Result<ProbeTargetsReply>& reply, TargetI
                       to_seconds(answer->status.oldest_io_age));
   }
   return answer->status;
+}
+
+Duration get_failure_delay(const RootOptions& options, const RootState& state, const TargetInfo& target) {
+  if (RIDGE_IS_BUG_PLANTED("one-failure-delay")) return options.failure_delay;
+  for (const PoolInfo& pool : state.get_header().pools) {
+    if (pool.id == target.pool_id && options.pool_failure_delays.contains(pool.name))
+      return options.pool_failure_delays.at(pool.name);
+  }
+  return options.failure_delay * (target.is_rotational ? kRotationalDelayFactor : 1);
 }
 
 }  // namespace
@@ -204,16 +216,16 @@ Task<> StorageMonitor::run_failure_timer() {
     for (const TargetRecord& current_target : targets) {
       Observation& observation = get_observation(current_target.info.id);
       if (!is_down(current_target) || observation.failed_probe_count == 0) continue;
-      if (current_target.down_duration < options_.failure_delay) {
+      const Duration failure_delay = get_failure_delay(options_, state_, current_target.info);
+      if (current_target.down_duration < failure_delay) {
         observation.unsaved_down_duration += step;
-        if (observation.unsaved_down_duration < options_.failure_delay / kDownDurationStepCount) continue;
+        if (observation.unsaved_down_duration < failure_delay / kDownDurationStepCount) continue;
       } else if (is_in_maintenance(current_target)) {
         continue;
       }
       TargetRecord target = current_target;
       target.down_duration += std::exchange(observation.unsaved_down_duration, {});
-      if (target.down_duration >= options_.failure_delay && !is_in_maintenance(target))
-        mark_target_failed(target);
+      if (target.down_duration >= failure_delay && !is_in_maintenance(target)) mark_target_failed(target);
       put_target(std::move(target), "it was down for the failure delay");
     }
     state_.commit_without_waiting();

@@ -10,6 +10,9 @@
 namespace ridge {
 namespace {
 
+// A rotating disk still has this many bytes before the head in its buffer.
+constexpr uint64_t kRereadSize = 64 * kKiB;
+
 std::string normalize_path(const std::string& path) {
   std::string normal_path = (std::filesystem::path("/") / path).lexically_normal().string();
   if (normal_path.size() > 1 && normal_path.ends_with('/')) normal_path.pop_back();
@@ -45,8 +48,10 @@ class SimulatedDisk::OpenFile final : public DiskFile {
 
   Task<Result<Bytes>> read(uint64_t offset, size_t length) override {
     if (options_.is_direct && (offset | length) % kDiskBlockSize != 0) co_return make_alignment_error();
+    co_await disk_.wait_for_head(path_, inode_.get(), offset, length, false);
     co_await disk_.wait_for_half_latency(path_);
     co_await disk_.wait_for_transfer(path_, length, disk_.reads_end_time_);
+    disk_.traffic_.read_bytes += length;
     Bytes data = inode_->get_contents().read(offset, length);
     co_await disk_.wait_for_half_latency(path_);
     RIDGE_CO_TRY(disk_.draw_error(path_, &DiskConditions::read_error_probability));
@@ -54,28 +59,21 @@ class SimulatedDisk::OpenFile final : public DiskFile {
   }
 
   Task<Status> write(uint64_t offset, ByteChain data) override {
-    if (options_.is_direct &&
-        (offset % kDiskBlockSize != 0 || !std::ranges::all_of(data.get_slices(), is_block_aligned))) {
-      co_return make_alignment_error();
-    }
-    co_await disk_.wait_for_half_latency(path_);
-    co_await disk_.wait_for_transfer(path_, data.size(), disk_.writes_end_time_);
-    RIDGE_CO_TRY(check_space(offset + data.size()));
-    const Status status = disk_.draw_error(path_, &DiskConditions::write_error_probability);
-    if (status || disk_.scheduler_.draw_boolean(0.5))
-      inode_->write(offset, Bytes::take_string(data.to_string()));
-    disk_.write_condition_.notify_all();
-    co_await disk_.wait_for_half_latency(path_);
-    co_return status;
+    co_await disk_.wait_for_head(path_, inode_.get(), offset, data.size(), false);
+    co_return co_await apply_write(offset, std::move(data));
+  }
+
+  // It is one request, so the head serves nothing else before the sync.
+  Task<Status> write_durably(uint64_t offset, ByteChain data) override {
+    co_await disk_.wait_for_head(path_, inode_.get(), offset, data.size(), true);
+    RIDGE_CO_TRY(co_await apply_write(offset, std::move(data)));
+    co_return co_await apply_sync(inode_->get_change_count());
   }
 
   Task<Status> sync() override {
     const uint64_t change_count = inode_->get_change_count();
-    co_await disk_.wait_for_half_latency(path_);
-    const Status status = disk_.draw_error(path_, &DiskConditions::sync_error_probability);
-    inode_->finish_sync(change_count, status.has_value());
-    co_await disk_.wait_for_half_latency(path_);
-    co_return status;
+    co_await disk_.wait_for_head(path_, nullptr, 0, 0, true);
+    co_return co_await apply_sync(change_count);
   }
 
   Task<Status> allocate(uint64_t size) override { return resize(size, false); }
@@ -86,6 +84,31 @@ class SimulatedDisk::OpenFile final : public DiskFile {
   }
 
  private:
+  Task<Status> apply_write(uint64_t offset, ByteChain data) {
+    if (options_.is_direct &&
+        (offset % kDiskBlockSize != 0 || !std::ranges::all_of(data.get_slices(), is_block_aligned))) {
+      co_return make_alignment_error();
+    }
+    co_await disk_.wait_for_half_latency(path_);
+    co_await disk_.wait_for_transfer(path_, data.size(), disk_.writes_end_time_);
+    disk_.traffic_.written_bytes += data.size();
+    RIDGE_CO_TRY(check_space(offset + data.size()));
+    const Status status = disk_.draw_error(path_, &DiskConditions::write_error_probability);
+    if (status || disk_.scheduler_.draw_boolean(0.5))
+      inode_->write(offset, Bytes::take_string(data.to_string()));
+    disk_.write_condition_.notify_all();
+    co_await disk_.wait_for_half_latency(path_);
+    co_return status;
+  }
+
+  Task<Status> apply_sync(uint64_t change_count) {
+    co_await disk_.wait_for_half_latency(path_);
+    const Status status = disk_.draw_error(path_, &DiskConditions::sync_error_probability);
+    inode_->finish_sync(change_count, status.has_value());
+    co_await disk_.wait_for_half_latency(path_);
+    co_return status;
+  }
+
   Task<Status> resize(uint64_t size, bool may_shrink) {
     co_await disk_.wait_for_half_latency(path_);
     RIDGE_CO_TRY(check_space(size));
@@ -167,6 +190,7 @@ Task<Status> SimulatedDisk::rename(std::string old_path, std::string new_path) {
 Task<Status> SimulatedDisk::sync_directory(std::string path) {
   path = normalize_path(path);
   const uint64_t change_count = change_count_;
+  co_await wait_for_head(path, nullptr, 0, 0, true);
   co_await wait_for_half_latency(path);
   if (!directories_.contains(path)) co_return make_system_error(ENOENT, path);
   RIDGE_CO_TRY(draw_error(path, &DiskConditions::sync_error_probability));
@@ -323,11 +347,33 @@ const std::pair<const std::string, DiskConditions>& SimulatedDisk::find_conditio
 }
 
 Task<> SimulatedDisk::wait_for_transfer(const std::string& path, uint64_t byte_count, TimePoint& busy_until) {
-  const auto bytes_per_second = static_cast<int64_t>(find_conditions(path).second.bytes_per_second);
-  if (bytes_per_second == 0) co_return;
+  const DiskConditions& conditions = find_conditions(path).second;
+  const auto bytes_per_second = static_cast<int64_t>(conditions.bytes_per_second);
+  if (bytes_per_second == 0 || conditions.seek_time > 0s) co_return;
   busy_until =
       std::max(busy_until, get_time()) + Duration(1s) * static_cast<int64_t>(byte_count) / bytes_per_second;
   co_await sleep_until(busy_until);
+}
+
+Task<> SimulatedDisk::wait_for_head(const std::string& path, const SimulatedInode* inode, uint64_t offset,
+                                    uint64_t length, bool is_sync) {
+  const auto& [directory, conditions] = find_conditions(path);
+  if (conditions.seek_time == 0s) co_return;
+  const auto get_transfer_time = [&](uint64_t byte_count) {
+    return Duration(Duration(1s).count() * byte_count / conditions.bytes_per_second);
+  };
+  Head& head = heads_[directory];
+  Duration duration = get_transfer_time(length) + (is_sync ? conditions.rotation_time : 0s);
+  if (length > 0) {
+    // The head passes a short gap faster than it seeks.
+    const bool is_ahead = inode == head.inode && offset + kRereadSize >= head.offset;
+    const uint64_t gap_size = offset - std::min(offset, head.offset);
+    duration += is_ahead ? std::min(get_transfer_time(gap_size), conditions.seek_time) : conditions.seek_time;
+    head.inode = inode;
+    head.offset = offset + length;
+  }
+  head.busy_until = std::max(head.busy_until, get_time()) + duration;
+  co_await sleep_until(head.busy_until);
 }
 
 Task<> SimulatedDisk::wait_for_half_latency(const std::string& path) {

@@ -20,6 +20,20 @@ struct DiskConditions {
   uint64_t capacity_bytes = 64 * kGiB;
   // A cap on the reads, and another on the writes. Zero means none.
   uint64_t bytes_per_second = 0;
+  // If it is positive, the disk has one head, which serves reads, writes and syncs in their order of arrival,
+  // and `bytes_per_second` must be set. Each file is contiguous, and all files are a seek apart.
+  Duration seek_time{};
+  Duration rotation_time{};  // The cost of a sync.
+};
+
+// A 7,200 RPM disk.
+inline constexpr DiskConditions kRotatingDisk{
+    .bytes_per_second = 250'000'000, .seek_time = 10ms, .rotation_time = 8333us};
+
+// The bytes that a disk has transferred.
+struct DiskTraffic {
+  uint64_t read_bytes = 0;
+  uint64_t written_bytes = 0;
 };
 
 // A copy of the files below one directory.
@@ -65,6 +79,7 @@ class SimulatedDisk final : public FileSystem {
   bool corrupt_random_byte(const std::string& directory = "/");
   // Notified by each write to a file, which is then not yet synced.
   Condition& get_write_condition() { return write_condition_; }
+  DiskTraffic get_traffic() const { return traffic_; }
 
  private:
   class OpenFile;
@@ -77,6 +92,12 @@ class SimulatedDisk final : public FileSystem {
     InodeMap entries;
   };
 
+  struct Head {
+    const SimulatedInode* inode = nullptr;
+    uint64_t offset = 0;
+    TimePoint busy_until = TimePoint::min();
+  };
+
   static void apply_entries(const InodeMap& entries, InodeMap& files);
   void change_directory(const std::string& path, InodeMap entries);
   const std::pair<const std::string, DiskConditions>& find_conditions(const std::string& path) const;
@@ -84,16 +105,21 @@ class SimulatedDisk final : public FileSystem {
   Task<> wait_for_half_latency(const std::string& path);
   // Waits for `byte_count` bytes to pass the cap, behind the transfers that end at `busy_until`.
   Task<> wait_for_transfer(const std::string& path, uint64_t byte_count, TimePoint& busy_until);
+  // On a rotating disk, waits until the head has transferred `length` bytes and, with `is_sync`, a rotation.
+  Task<> wait_for_head(const std::string& path, const SimulatedInode* inode, uint64_t offset, uint64_t length,
+                       bool is_sync);
   Status draw_error(const std::string& path, double DiskConditions::* probability);
 
   Scheduler& scheduler_;
   std::map<std::string, DiskConditions> conditions_{{"/", {}}};
+  std::map<std::string, Head> heads_;  // By the keys of `conditions_`.
   std::set<std::string> directories_{"/"};
   InodeMap visible_files_;
   InodeMap durable_files_;
   std::vector<DirectoryChange> unsynced_changes_;
   TimePoint reads_end_time_;
   TimePoint writes_end_time_;
+  DiskTraffic traffic_;
   uint64_t change_count_ = 0;
   Condition write_condition_;
 };

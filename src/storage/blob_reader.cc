@@ -6,15 +6,21 @@
 
 #include "base/simulation_hooks.h"
 #include "runtime/task_group.h"
+#include "storage/recovery.h"
 
 namespace ridge::storage {
 namespace {
 
-constexpr uint64_t kMaxGroupSpan = 512 * kKiB;
 constexpr size_t kMaxGroupBlobCount = 4096;
 // Up to this many unrequested bytes between a header and the data cost less than a second read.
 constexpr uint32_t kMaxSkippedSize = 32 * kKiB;
 constexpr int kMaxAttemptCount = 2;
+// A scan of an index of up to this many blobs costs less than the read of a footer. So does one of this many
+// times the segment's blobs, because a lookup costs that much more than a step of the scan.
+constexpr size_t kMaxScannedBlobCount = RIDGE_STEP_SIZE(16384);
+constexpr size_t kLookupCostFactor = 16;
+// Index lookups in one iteration of the event loop.
+constexpr size_t kLookupStepSize = 4096;
 
 }  // namespace
 
@@ -27,7 +33,8 @@ Task<Result<Record>> BlobReader::read_blob(BlobId blob_id, DiskClass disk_class,
     const uint32_t start = std::min<uint32_t>(offset, location->blob_size);
     const uint32_t size = std::min<uint32_t>(length, location->blob_size - start);
 
-    const DiskScheduler::Permit permit = co_await scheduler_.acquire_read(disk_class, size, flow_id);
+    const DiskScheduler::Permit permit =
+        co_await acquire_permit(disk_class, {location->segment_id, location->offset + start, size}, flow_id);
     const Result<std::shared_ptr<DiskFile>> file = co_await directory_.get_segment(location->segment_id);
     if (!index_.is_current(blob)) continue;
     if (file.has_error_code(ErrorCode::kNotFound))
@@ -44,6 +51,13 @@ Task<Result<Record>> BlobReader::read_blob(BlobId blob_id, DiskClass disk_class,
     if (index_.is_current(blob) && ++failure_count == kMaxAttemptCount)
       co_return report_damage(blob, record.error());
   }
+}
+
+Task<DiskScheduler::Permit> BlobReader::acquire_permit(DiskClass disk_class, SegmentExtent extent,
+                                                       FlowId flow_id) {
+  // Concurrent opens end in any order, which would undo the order of a sweep. The read reports a failure.
+  if (scheduler_.uses_sweeps(disk_class)) std::ignore = co_await directory_.get_segment(extent.segment_id);
+  co_return co_await scheduler_.acquire_extent_read(disk_class, extent, flow_id);
 }
 
 Task<Result<Record>> BlobReader::read_location(DiskFile& file, IndexedBlob blob, uint32_t offset,
@@ -102,7 +116,8 @@ Task<std::vector<Result<Record>>> BlobReader::read_group(std::span<const Indexed
   const uint64_t length = blobs.back().location.get_end_offset() - first.offset;
   Result<Bytes> contents = Error{};
   {
-    const DiskScheduler::Permit permit = co_await scheduler_.acquire_read(disk_class, length);
+    const DiskScheduler::Permit permit =
+        co_await acquire_permit(disk_class, {first.segment_id, first.offset, length});
     if (const Result<std::shared_ptr<DiskFile>> file = co_await directory_.get_segment(first.segment_id))
       contents = co_await read_unaligned(**file, first.offset, length);
   }
@@ -126,10 +141,39 @@ Task<std::vector<Result<Record>>> BlobReader::read_group(std::span<const Indexed
   co_return records;
 }
 
-std::span<const IndexedBlob> take_read_group(std::span<const IndexedBlob>& blobs) {
+Task<std::optional<std::vector<FooterEntry>>> BlobReader::read_entries(SegmentId segment_id,
+                                                                       DiskClass disk_class) {
+  const SegmentInfo& segment = index_.get_segments().at(segment_id);
+  if (segment.state != SegmentState::kSealed ||
+      index_.get_blobs().size() <= std::max(kMaxScannedBlobCount, kLookupCostFactor * segment.blob_count))
+    co_return std::nullopt;
+  const uint64_t file_size = std::min(segment.stored_bytes, kMaxSegmentSize);
+  const DiskScheduler::Permit permit =
+      co_await scheduler_.acquire_read(disk_class, get_footer_size(segment.blob_count));
+  const Result<std::shared_ptr<DiskFile>> file = co_await directory_.get_segment(segment_id);
+  if (!file) co_return std::nullopt;
+  co_return co_await read_footer(**file, directory_.get_position(segment_id, file_size));
+}
+
+Task<std::vector<IndexedBlob>> BlobReader::list_segment_blobs(SegmentId segment_id, DiskClass disk_class) {
+  const std::optional<std::vector<FooterEntry>> entries = co_await read_entries(segment_id, disk_class);
+  if (!entries) co_return co_await index_.list_segment_blobs(segment_id);
+  RIDGE_RECORD_BRANCH("segment listed from its footer");
+  std::vector<IndexedBlob> blobs;
+  size_t lookup_count = 0;
+  for (const FooterEntry& entry : *entries) {
+    if (++lookup_count % kLookupStepSize == 0) co_await yield_now();
+    const std::optional<BlobLocation> location = index_.find_blob(entry.blob_id);
+    if (location && location->segment_id == segment_id && location->offset == entry.offset)
+      blobs.push_back({entry.blob_id, *location});
+  }
+  co_return blobs;
+}
+
+std::span<const IndexedBlob> take_read_group(std::span<const IndexedBlob>& blobs, uint64_t max_span) {
   size_t count = 1;
   while (count < std::min(blobs.size(), kMaxGroupBlobCount) &&
-         blobs[count].location.get_end_offset() - blobs.front().location.offset <= kMaxGroupSpan) {
+         blobs[count].location.get_end_offset() - blobs.front().location.offset <= max_span) {
     ++count;
   }
   return std::exchange(blobs, blobs.subspan(count)).first(count);

@@ -23,7 +23,13 @@ class BlobReader {
   // Returns what read_blob() would for each of `blobs`, a result of take_read_group(), usually with one read.
   Task<std::vector<Result<Record>>> read_group(std::span<const IndexedBlob> blobs, DiskClass disk_class);
 
+  // Returns what BlobIndex::list_segment_blobs() does. Its cost follows the segment's size and not that of
+  // the index, unless the segment has no readable footer.
+  Task<std::vector<IndexedBlob>> list_segment_blobs(SegmentId segment_id, DiskClass disk_class);
+
  private:
+  Task<DiskScheduler::Permit> acquire_permit(DiskClass disk_class, SegmentExtent extent, FlowId flow_id = {});
+  Task<std::optional<std::vector<FooterEntry>>> read_entries(SegmentId segment_id, DiskClass disk_class);
   Task<Result<Record>> read_location(DiskFile& file, IndexedBlob blob, uint32_t offset, uint32_t length);
   Result<Record> verify_record(const IndexedBlob& blob, std::string_view header_bytes, uint32_t data_offset,
                                Bytes data) const;
@@ -35,7 +41,7 @@ class BlobReader {
 };
 
 // Removes and returns a non-empty prefix of neighbouring blobs. `blobs` is from list_segment_blobs().
-std::span<const IndexedBlob> take_read_group(std::span<const IndexedBlob>& blobs);
+std::span<const IndexedBlob> take_read_group(std::span<const IndexedBlob>& blobs, uint64_t max_span);
 
 Error make_missing_blob_error(BlobId blob_id);
 

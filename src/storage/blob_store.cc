@@ -21,6 +21,8 @@ constexpr Duration kLongQueueTimeout = 300ms;
 // The blobs that an opening cannot read in this time stay damaged until the scrubber has read them.
 constexpr Duration kDamageCheckTimeout = 5s;
 constexpr size_t kMaxConcurrentCheckCount = 8;
+// A rotating disk sorts the reads that wait, and they take no memory until then.
+constexpr size_t kMaxSortedCheckCount = 64;
 // Index lookups in one iteration of the event loop.
 constexpr size_t kCheckStepSize = 4096;
 
@@ -33,6 +35,11 @@ Status validate_options(const TargetOptions& options) {
   if (options.capacity_bytes != 0 && options.capacity_bytes < kMinCapacity) {
     return make_error(ErrorCode::kInvalidArgument, "the capacity of {} is {} bytes; the minimum is {} bytes",
                       options.directory, options.capacity_bytes, kMinCapacity);
+  }
+  if (options.max_index_bytes != 0 && options.max_index_bytes < kMinIndexSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "target_index_size of {} is {} bytes; the minimum is {} bytes", options.directory,
+                      options.max_index_bytes, kMinIndexSize);
   }
   if (options.scrub_interval <= 0s || options.scrub_bytes_per_second == 0) {
     return make_error(ErrorCode::kInvalidArgument, "the scrub interval and scrub rate of {} must be positive",
@@ -92,7 +99,7 @@ Task<Result<std::unique_ptr<BlobStore>>> BlobStore::open(TargetOptions options, 
 BlobStore::BlobStore(TargetOptions options, std::unique_ptr<TargetDirectory> directory, BlobIndex index,
                      ScrubState scrub_state)
     : options_(std::move(options)),
-      engine_(std::move(directory), std::move(index), options_.capacity_bytes),
+      engine_(std::move(directory), std::move(index), options_),
       resync_cache_(options_.cache_bytes),
       read_cache_(options_.cache_bytes / 4),
       compactor_(engine_),
@@ -188,6 +195,14 @@ Task<Status> BlobStore::wait_for_space(uint64_t byte_count, const PutBlobRequest
         continue;
       }
     }
+    const uint64_t index_room = engine_.budget.get_index_room(request.io_class == IoClass::kClient);
+    if (index_room < byte_count && byte_count <= engine_.budget.get_free_bytes()) {
+      co_return make_error(
+          ErrorCode::kNoSpace,
+          "no space in the index of {}, which has {} blobs; delete small files, move them to "
+          "flash, or raise target_index_size",
+          options_.directory, engine_.index.get_blobs().size());
+    }
     if (!compactor_.request_space()) {
       co_return make_error(ErrorCode::kNoSpace,
                            "no space in {}: the write needs {} bytes, {} are available and {} are reserved "
@@ -268,7 +283,8 @@ Task<Result<CheckBlobsReply>> BlobStore::check_blobs(CheckBlobsRequest request) 
     Status status;
     TaskGroup reads;
     for (const BlobId blob_id : request.blob_ids) {
-      co_await reads.join(kMaxConcurrentCheckCount - 1);
+      co_await reads.join((engine_.profile.is_rotational ? kMaxSortedCheckCount : kMaxConcurrentCheckCount) -
+                          1);
       if (engine_.index.find_blob(blob_id)) reads.spawn(verify_blob(blob_id, status));
     }
     co_await reads.join();

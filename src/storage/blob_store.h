@@ -73,7 +73,7 @@ class BlobStore {
   DamageRecorder damage_recorder_{engine_};
   ResyncCache resync_cache_;
   ReadCache read_cache_;
-  WriteMeter write_meter_;
+  WriteMeter write_meter_{engine_.profile.max_batch_size};
   ReadCoalescer read_coalescer_{engine_.reader, engine_.index};
   absl::flat_hash_set<BlobId> active_put_ids_;
   Condition put_finished_;

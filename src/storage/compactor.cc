@@ -27,7 +27,6 @@ constexpr double kMinGarbageFraction = 0.02;
 constexpr double kMaxRewritePaddingFraction = 0.04;
 constexpr double kBusyGarbageFraction = 0.5;
 constexpr double kUrgentGarbageFraction = 0.8;
-constexpr uint64_t kMaxAppendSize = 2 * kMiB;
 constexpr size_t kMaxAppendRecordCount = 8192;
 
 double compute_fraction(uint64_t part, uint64_t total) {
@@ -169,13 +168,16 @@ Task<Status> Compactor::compact_segment(SegmentId segment_id) {
 // A damaged blob keeps the segment until it is readable or its shard has deleted it, because its intact
 // blocks may be the only copy.
 Task<Status> Compactor::move_blobs(SegmentId segment_id) {
-  const std::vector<IndexedBlob> all_blobs = co_await engine_.index.list_segment_blobs(segment_id);
-  const uint64_t max_append_size = std::min(kMaxAppendSize, engine_.budget.get_segment_size_limit() / 2);
+  const std::vector<IndexedBlob> all_blobs =
+      co_await engine_.reader.list_segment_blobs(segment_id, DiskClass::kCompaction);
+  const uint64_t max_append_size =
+      std::min(engine_.profile.max_batch_size, engine_.budget.get_segment_size_limit()) / 2;
   NewRecordList pending_records;
   uint64_t pending_size = 0;
   Status read_status;
   for (std::span<const IndexedBlob> remaining_blobs = all_blobs; !remaining_blobs.empty();) {
-    const std::span<const IndexedBlob> blobs = take_read_group(remaining_blobs);
+    const std::span<const IndexedBlob> blobs =
+        take_read_group(remaining_blobs, engine_.profile.max_read_group_size);
     std::vector<Result<Record>> records = co_await engine_.reader.read_group(blobs, DiskClass::kCompaction);
     for (size_t position = 0; position < blobs.size(); ++position) {
       const IndexedBlob& blob = blobs[position];

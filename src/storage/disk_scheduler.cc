@@ -12,9 +12,14 @@ constexpr Duration kWriterIdleTimeout = 1s;
 
 }  // namespace
 
+DiskScheduler::DiskScheduler(const MediaProfile& profile) : profile_(profile) {
+  if (profile.is_rotational) elevator_.emplace();
+}
+
 void DiskScheduler::Releaser::operator()(DiskScheduler* scheduler) {
   window_permit.reset();
   reader_permit.reset();
+  sweep_permit.reset();
   if (is_client_write) scheduler->client_write_cost_ -= cost;
   (is_reserved ? scheduler->reserved_cost_ : scheduler->active_cost_) -= cost;
   scheduler->start_times_.erase(scheduler->start_times_.find(start_time));
@@ -30,26 +35,44 @@ uint64_t DiskScheduler::get_pending_cost() const {
   uint64_t cost = active_cost_ + reserved_cost_ + resync_read_window_.get_waiting_cost() +
                   resync_write_window_.get_waiting_cost();
   for (const Queue& queue : queues_) cost += queue.requests.sum_costs();
-  return cost;
+  return cost + (elevator_ ? elevator_->get_waiting_bytes() : 0);
 }
 
 Duration DiskScheduler::get_oldest_permit_age() const {
   return start_times_.empty() ? 0s : get_time() - *start_times_.begin();
 }
 
+Task<DiskScheduler::Permit> DiskScheduler::acquire_extent_read(DiskClass disk_class, SegmentExtent extent,
+                                                               FlowId flow_id) {
+  ++transfer_count_;
+  if (uses_sweeps(disk_class)) return acquire_sweep_permit(disk_class, extent);
+  return acquire_read(disk_class, extent.length, flow_id);
+}
+
+// The permit has no cost, because the writes that hold the active cost wait for the sweep.
+Task<DiskScheduler::Permit> DiskScheduler::acquire_sweep_permit(DiskClass disk_class, SegmentExtent extent) {
+  Elevator::SweepPermit sweep_permit =
+      co_await elevator_->join_sweep(extent, /*may_defer=*/disk_class == DiskClass::kScrub);
+  Permit permit = make_permit(0, false);
+  permit.get_deleter().sweep_permit = std::move(sweep_permit);
+  co_return permit;
+}
+
 Task<DiskScheduler::Permit> DiskScheduler::acquire_read(DiskClass disk_class, uint64_t byte_count,
                                                         FlowId flow_id) {
-  if (disk_class == DiskClass::kClientRead)
-    return acquire_client_read_permit(kReadCost + byte_count, flow_id);
-  if (disk_class != DiskClass::kResync) return acquire_permit(disk_class, kReadCost + byte_count);
-  return acquire_resync_permit(resync_read_window_, kReadCost + byte_count, 0);
+  const uint64_t cost = profile_.read_cost + byte_count;
+  if (disk_class == DiskClass::kClientRead) return acquire_client_read_permit(cost, flow_id);
+  if (disk_class != DiskClass::kResync) return acquire_permit(disk_class, cost);
+  return acquire_resync_permit(resync_read_window_, cost, 0);
 }
 
 Task<DiskScheduler::Permit> DiskScheduler::acquire_write(DiskClass disk_class, uint64_t byte_count,
                                                          FlowId flow_id) {
+  ++transfer_count_;
   const bool has_writers =
       client_write_cost_ > 0 || get_time() < last_client_write_time_ + kWriterIdleTimeout;
-  if (disk_class != DiskClass::kResync || !has_writers)
+  // A rotating disk needs a long queue to form large batches.
+  if (disk_class != DiskClass::kResync || !has_writers || elevator_)
     return acquire_permit(disk_class, kWriteCost + byte_count,
                           disk_class == DiskClass::kClientWrite ? flow_id : FlowId());
   // The clients' own queue must not take the share of resync.
@@ -76,7 +99,7 @@ Task<DiskScheduler::Permit> DiskScheduler::acquire_client_read_permit(uint64_t c
 
 Task<DiskScheduler::Permit> DiskScheduler::acquire_permit(DiskClass disk_class, uint64_t cost,
                                                           FlowId flow_id) {
-  if (disk_class == DiskClass::kClientRead && reserved_cost_ + cost <= kReservedReadCost)
+  if (disk_class == DiskClass::kClientRead && reserved_cost_ + cost <= profile_.reserved_read_cost)
     co_return make_permit(cost, true);
   Queue& queue = queues_[to_integer(disk_class)];
   // A class earns no credit while it is idle.
@@ -98,7 +121,7 @@ void DiskScheduler::grant_requests() {
     if (entry == nullptr) return;
     auto& request = static_cast<Request&>(*entry);
     // Smaller requests do not pass a large one, which would starve it.
-    if (active_cost_ > 0 && active_cost_ + request.cost > kMaxActiveCost) return;
+    if (active_cost_ > 0 && active_cost_ + request.cost > profile_.max_active_cost) return;
     queue.requests.pop_front();
     virtual_time_ = queue.virtual_time;
     queue.virtual_time += request.cost / kWeights[&queue - queues_.data()];

@@ -8,6 +8,7 @@
 
 #include "runtime/fair_queue.h"
 #include "runtime/synchronization.h"
+#include "storage/elevator.h"
 #include "storage/latency_window.h"
 #include "storage/reader_windows.h"
 
@@ -20,12 +21,8 @@ enum class DiskClass : uint8_t { kClientRead = 0, kClientWrite, kResync, kCompac
 // It must outlive its permits.
 class DiskScheduler {
  public:
-  // A cost is in bytes, and includes one of these for the operation. Writes share their device requests.
-  static constexpr uint64_t kReadCost = 32 * kKiB;
+  // A cost is in bytes, and includes this or MediaProfile::read_cost. Writes share their device requests.
   static constexpr uint64_t kWriteCost = 4 * kKiB;
-  static constexpr uint64_t kMaxActiveCost = 16 * kMiB;
-  // Client reads of up to this cost in total start at once, however much other work is active.
-  static constexpr uint64_t kReservedReadCost = 2 * kMiB;
   // By DiskClass.
   static constexpr std::array<uint64_t, 5> kWeights = {8, 8, 4, 2, 1};
 
@@ -38,13 +35,24 @@ class DiskScheduler {
     bool is_client_write = false;
     std::optional<LatencyWindow::Permit> window_permit;
     ReaderWindows::Permit reader_permit;
+    Elevator::SweepPermit sweep_permit;
   };
   // Hold it until the operation has completed.
   using Permit = std::unique_ptr<DiskScheduler, Releaser>;
 
+  explicit DiskScheduler(const MediaProfile& profile = kFlashProfile);
+
+  // True if the elevator admits the class's reads of records.
+  bool uses_sweeps(DiskClass disk_class) const { return elevator_ && disk_class != DiskClass::kClientRead; }
+  // For a read of records.
+  Task<Permit> acquire_extent_read(DiskClass disk_class, SegmentExtent extent, FlowId flow_id = {});
   Task<Permit> acquire_read(DiskClass disk_class, uint64_t byte_count, FlowId flow_id = {});
   Task<Permit> acquire_write(DiskClass disk_class, uint64_t byte_count, FlowId flow_id = {});
 
+  // Null on flash.
+  Elevator* get_elevator() { return elevator_ ? &*elevator_ : nullptr; }
+  // Counts the calls of acquire_extent_read() and acquire_write().
+  uint64_t get_transfer_count() const { return transfer_count_; }
   // Returns the cost of the permits that are held or waited for.
   uint64_t get_pending_cost() const;
   // Returns 0 if no permit is held.
@@ -63,9 +71,13 @@ class DiskScheduler {
   Task<Permit> acquire_permit(DiskClass disk_class, uint64_t cost, FlowId flow_id = {});
   Task<Permit> acquire_client_read_permit(uint64_t cost, FlowId flow_id);
   Task<Permit> acquire_resync_permit(LatencyWindow& window, uint64_t cost, uint64_t guaranteed_cost);
+  Task<Permit> acquire_sweep_permit(DiskClass disk_class, SegmentExtent extent);
   Permit make_permit(uint64_t cost, bool is_reserved);
   void grant_requests();
 
+  MediaProfile profile_;
+  std::optional<Elevator> elevator_;
+  uint64_t transfer_count_ = 0;
   std::array<Queue, kWeights.size()> queues_;
   uint64_t virtual_time_ = 0;
   uint64_t active_cost_ = 0;

@@ -7,6 +7,7 @@ namespace {
 
 // Covers the padding between two write batches.
 constexpr uint64_t kMaxGapSize = 16 * kKiB;
+constexpr uint64_t kMaxReadSize = 512 * kKiB;
 
 bool is_adjacent(const BlobLocation& previous, const BlobLocation& next) {
   return previous.segment_id == next.segment_id && next.offset <= previous.get_end_offset() + kMaxGapSize;
@@ -47,7 +48,7 @@ Task<> ReadCoalescer::read_run(RequestList requests) {
   auto request = requests.begin();
   for (std::span<const IndexedBlob> unread_blobs = blobs; !unread_blobs.empty();) {
     std::vector<Result<Record>> records =
-        co_await reader_.read_group(take_read_group(unread_blobs), DiskClass::kResync);
+        co_await reader_.read_group(take_read_group(unread_blobs, kMaxReadSize), DiskClass::kResync);
     for (Result<Record>& record : records) {
       (*request)->record = std::move(record);
       (*request++)->completed.set();

@@ -12,22 +12,16 @@ namespace ridge::storage {
 namespace {
 
 constexpr size_t kMaxConcurrentSegmentCount = 8;
-constexpr uint64_t kScanWindowSize = 1 * kMiB;
+constexpr uint64_t kMinScanWindowSize = 1 * kMiB;
 // Most footers fit in the first read.
-constexpr uint64_t kFooterReadSize = 64 * kKiB;
+constexpr uint64_t kMinFooterReadSize = 64 * kKiB;
 
-// Returns nullopt if the footer is missing, damaged or unreadable.
-Task<std::optional<std::vector<FooterEntry>>> read_footer(DiskFile& file, DiskPosition file_end) {
-  const uint64_t file_size = file_end.offset;
-  const uint64_t tail_size = std::min(file_size, kFooterReadSize);
-  if (tail_size == 0) co_return std::nullopt;
-  Result<Bytes> tail = co_await read_unaligned(file, file_size - tail_size, tail_size);
-  const std::optional<uint64_t> footer_size = tail ? decode_footer_size(tail->view()) : std::nullopt;
-  if (!footer_size || *footer_size > file_size) co_return std::nullopt;
-  if (*footer_size > tail_size) tail = co_await read_unaligned(file, file_size - *footer_size, *footer_size);
-  if (!tail) co_return std::nullopt;
-  file_end.offset -= *footer_size;
-  co_return decode_footer(tail->view().substr(tail->size() - *footer_size), file_end);
+// Only rotating disks have very large segments, and each read there may cost a seek.
+uint64_t get_scan_window_size(uint64_t file_size) { return std::max(kMinScanWindowSize, file_size / 256); }
+
+// It covers the entries of blobs of 256 KiB and more.
+uint64_t get_footer_read_size(uint64_t file_size) {
+  return std::max(kMinFooterReadSize, get_footer_size(file_size / (256 * kKiB)));
 }
 
 // Finds the intact records of a segment file.
@@ -72,7 +66,7 @@ class SegmentScanner {
     if (std::min(position_.offset + length, file_size_) > window_offset_ + window_.size()) {
       window_offset_ = round_down(position_.offset, kDiskBlockSize);
       const uint64_t size =
-          std::min(position_.offset + length + kScanWindowSize, file_size_) - window_offset_;
+          std::min(position_.offset + length + get_scan_window_size(file_size_), file_size_) - window_offset_;
       const Result<Bytes> window = co_await read_unaligned(file_, window_offset_, size);
       window_ = window ? *window : co_await read_blocks_singly(size);
     }
@@ -193,6 +187,19 @@ void add_segment(BlobIndex& index, SegmentId segment_id, const RecoveredSegment&
 }
 
 }  // namespace
+
+Task<std::optional<std::vector<FooterEntry>>> read_footer(DiskFile& file, DiskPosition file_end) {
+  const uint64_t file_size = file_end.offset;
+  const uint64_t tail_size = std::min(file_size, get_footer_read_size(file_size));
+  if (tail_size == 0) co_return std::nullopt;
+  Result<Bytes> tail = co_await read_unaligned(file, file_size - tail_size, tail_size);
+  const std::optional<uint64_t> footer_size = tail ? decode_footer_size(tail->view()) : std::nullopt;
+  if (!footer_size || *footer_size > file_size) co_return std::nullopt;
+  if (*footer_size > tail_size) tail = co_await read_unaligned(file, file_size - *footer_size, *footer_size);
+  if (!tail) co_return std::nullopt;
+  file_end.offset -= *footer_size;
+  co_return decode_footer(tail->view().substr(tail->size() - *footer_size), file_end);
+}
 
 Task<Status> recover_index(TargetDirectory& directory, BlobIndex& index) {
   RIDGE_CO_ASSIGN(const std::vector<SegmentId> segment_ids, co_await directory.list_segments());

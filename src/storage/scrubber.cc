@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "storage/state_file.h"
 
 namespace ridge::storage {
@@ -12,6 +13,8 @@ namespace {
 constexpr Duration kSaveInterval = 30s;
 constexpr Duration kMinRetryDelay = 5s;
 constexpr Duration kMaxRetryDelay = 10min;
+// Scrub takes one part in this many of the time of a rotating disk that has other work.
+constexpr uint64_t kBusyDiskShareDivisor = 10;
 
 std::string get_state_path(const TargetDirectory& directory) { return directory.get_path() + "/scrub"; }
 
@@ -32,7 +35,17 @@ Scrubber::Scrubber(Engine& engine, const TargetOptions& options, ScrubState stat
 }
 
 Duration Scrubber::get_read_duration(uint64_t byte_count) const {
-  return Duration(Duration(1s).count() * (DiskScheduler::kReadCost + byte_count) / bytes_per_second_);
+  return Duration(Duration(1s).count() * (kFlashProfile.read_cost + byte_count) / bytes_per_second_);
+}
+
+Duration Scrubber::compute_read_interval(uint64_t byte_count) {
+  const uint64_t transfer_count = engine_.scheduler.get_transfer_count();
+  const bool has_other_work = transfer_count > std::exchange(last_transfer_count_, transfer_count) + 1;
+  if (!engine_.profile.is_rotational || !has_other_work || RIDGE_IS_BUG_PLANTED("scrub-ignores-other-work"))
+    return get_read_duration(byte_count);
+  // The head seeks to the blobs and back.
+  const Duration disk_time = kSeekTime * (2 * kSeekCost + byte_count) / kSeekCost;
+  return std::max<Duration>(get_read_duration(byte_count), kBusyDiskShareDivisor * disk_time);
 }
 
 // Clients do not read a blob that its shard lists as missing, so they cannot detect that an error has ended.
@@ -115,9 +128,11 @@ Task<> Scrubber::scrub_segment(SegmentId segment_id) {
   const uint64_t pass_count = begun_pass_count_;
   // An open handle would hide the loss of the file.
   engine_.directory->close_segment(segment_id);
-  const std::vector<IndexedBlob> all_blobs = co_await engine_.index.list_segment_blobs(segment_id);
+  const std::vector<IndexedBlob> all_blobs =
+      co_await engine_.reader.list_segment_blobs(segment_id, DiskClass::kScrub);
   for (std::span<const IndexedBlob> remaining_blobs = all_blobs; !remaining_blobs.empty();) {
-    const std::span<const IndexedBlob> blobs = take_read_group(remaining_blobs);
+    const std::span<const IndexedBlob> blobs =
+        take_read_group(remaining_blobs, engine_.profile.max_read_group_size);
     const TimePoint start_time = get_time();
     const std::vector<Result<Record>> records = co_await engine_.reader.read_group(blobs, DiskClass::kScrub);
     if (pass_count != begun_pass_count_) co_return;
@@ -137,8 +152,8 @@ Task<> Scrubber::scrub_segment(SegmentId segment_id) {
     }
     for (const IndexedBlob& blob : blobs) state_.scrubbed_bytes += blob.location.blob_size;
     state_.damaged_blob_count += damaged_count;
-    co_await sleep_until(start_time + get_read_duration(blobs.back().location.get_end_offset() -
-                                                        blobs.front().location.offset));
+    co_await sleep_until(start_time + compute_read_interval(blobs.back().location.get_end_offset() -
+                                                            blobs.front().location.offset));
   }
   if (pass_count == begun_pass_count_) state_.last_segment_id = segment_id;
 }

@@ -42,6 +42,8 @@ class Scrubber {
   Task<> scrub_segment(SegmentId segment_id);
   // Returns the time that a read of `byte_count` bytes takes at the scrub rate.
   Duration get_read_duration(uint64_t byte_count) const;
+  // Returns the time from the start of the last read, of `byte_count` bytes, to the start of the next.
+  Duration compute_read_interval(uint64_t byte_count);
   Task<> save_state();
 
   Engine& engine_;
@@ -51,6 +53,7 @@ class Scrubber {
   TimePoint next_save_time_;
   bool is_superblock_due_ = false;
   uint64_t begun_pass_count_ = 0;
+  uint64_t last_transfer_count_ = 0;  // Of the scheduler, after the previous read.
   Condition requested_;
   TaskGroup tasks_;
 };

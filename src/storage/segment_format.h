@@ -20,7 +20,7 @@ namespace ridge::storage {
 enum class SegmentId : uint32_t {};
 
 inline constexpr uint32_t kMaxBlobSize = kChunkSize;
-inline constexpr uint64_t kMaxSegmentSize = 256 * kMiB;
+inline constexpr uint64_t kMaxSegmentSize = 2 * kGiB;
 inline constexpr uint32_t kMaxSegmentRecordCount = 65536;
 inline constexpr uint32_t kChecksumBlockSize = 16 * kKiB;
 inline constexpr std::string_view kRecordMagic = "RGR1";

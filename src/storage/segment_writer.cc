@@ -7,7 +7,6 @@ namespace {
 
 // Further streams start batches of at least this size, and only while batches take less than this time. So
 // they never lengthen the queue of a slow disk (journal/252-server-data-path.md).
-constexpr size_t kMaxParallelStreamCount = 4;
 constexpr uint64_t kMinParallelBatchSize = 2 * kMiB;
 constexpr Duration kMaxFastBatchDuration = 15ms;
 // A slow disk also finishes small batches quickly, and the first large ones after an idle period.
@@ -17,12 +16,15 @@ constexpr Duration kIdleTimeout = 5s;
 
 }  // namespace
 
-SegmentWriter::SegmentWriter(TargetDirectory& directory, BlobIndex& index, SpaceBudget& budget)
+SegmentWriter::SegmentWriter(TargetDirectory& directory, BlobIndex& index, SpaceBudget& budget,
+                             const MediaProfile& profile, Elevator* elevator)
     : directory_(directory),
       index_(index),
+      max_batch_size_(profile.max_batch_size),
+      elevator_(elevator),
       last_segment_number_(index.get_segments().empty() ? 0
                                                         : to_integer(index.get_segments().rbegin()->first)) {
-  for (size_t count = 0; count < kMaxParallelStreamCount; ++count)
+  for (size_t count = 0; count < profile.max_stream_count; ++count)
     streams_.emplace_back(queues_[to_integer(DataAge::kNew)], count == 0, directory, index, budget);
   for (const DataAge age : {DataAge::kOld, DataAge::kReserved})
     streams_.emplace_back(queues_[to_integer(age)], true, directory, index, budget);
@@ -67,6 +69,9 @@ void SegmentWriter::wake_streams() {
 
 Task<> SegmentWriter::run_stream(Stream& stream) {
   for (TimePoint idle_time = TimePoint::max();;) {
+    // The batch grows while a sweep has the head.
+    Semaphore::Permit head;
+    if (elevator_ != nullptr && has_batch(stream)) head = co_await elevator_->acquire_head();
     const SegmentId segment_id = stream.appender.get_segment_id();
     const Append* next = has_batch(stream) ? stream.queue.appends.front().get() : nullptr;
     const bool needs_new_segment =
@@ -90,7 +95,7 @@ Task<> SegmentWriter::write_next_batch(Stream& stream) {
   std::vector<NewRecord> records;
   uint64_t byte_count = 0;
   const auto can_add = [&](const Append& append) {
-    return byte_count + append.byte_count <= kMaxBatchSize &&
+    return byte_count + append.byte_count <= max_batch_size_ &&
            (stream.appender.get_segment_id() == SegmentId{} ||
             stream.appender.get_segment_id() >= append.min_segment_id) &&
            stream.appender.can_take_batch(byte_count + append.byte_count,

@@ -4,12 +4,10 @@
 #include <deque>
 #include <memory>
 
+#include "storage/elevator.h"
 #include "storage/segment_appender.h"
 
 namespace ridge::storage {
-
-// A larger record is a batch of its own.
-inline constexpr uint64_t kMaxBatchSize = 4 * kMiB;
 
 using NewRecordList = std::vector<NewRecord>;
 
@@ -26,8 +24,9 @@ enum class DataAge : uint8_t {
 // segment.
 class SegmentWriter {
  public:
-  // `index` has all existing segments.
-  SegmentWriter(TargetDirectory& directory, BlobIndex& index, SpaceBudget& budget);
+  // `index` has all existing segments. `elevator` is null on flash.
+  SegmentWriter(TargetDirectory& directory, BlobIndex& index, SpaceBudget& budget,
+                const MediaProfile& profile, Elevator* elevator);
 
   // Returns once the records are durable and in the index. They go into one batch. After kNoSpace or kBusy a
   // later append may succeed. Once the directory has a write failure, every append fails with it.
@@ -71,6 +70,8 @@ class SegmentWriter {
 
   TargetDirectory& directory_;
   BlobIndex& index_;
+  uint64_t max_batch_size_;
+  Elevator* elevator_;
   uint32_t last_segment_number_;
   std::array<Queue, 3> queues_;  // By DataAge.
   std::deque<Stream> streams_;

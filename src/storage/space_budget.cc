@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
+
 namespace ridge::storage {
 namespace {
 
@@ -14,6 +16,11 @@ constexpr uint64_t kMaxResyncReserve = 16 * kGiB;
 constexpr uint64_t kAmpleDiskSpace = 4 * kGiB;
 constexpr Duration kAmpleQueryInterval = 3s;
 constexpr Duration kQueryInterval = 100ms;
+// The measured memory of one entry of the index, with the unused slots of its B-tree.
+constexpr uint64_t kIndexEntrySize = 35;
+// The default index of a rotating disk lets clients fill it with the 256 KiB units of 2 MiB files in 8+2.
+constexpr uint64_t kCapacityToIndexRatio = 6400;
+constexpr uint64_t kMinDefaultIndexSize = 256 * kMiB;
 
 }  // namespace
 
@@ -45,7 +52,20 @@ uint64_t SpaceBudget::get_free_bytes() {
 }
 
 uint64_t SpaceBudget::get_resync_bytes() {
-  return subtract_saturating(get_free_bytes(), get_segment_size_limit() + kCompactionSlack);
+  return std::min(subtract_saturating(get_free_bytes(), get_segment_size_limit() + kCompactionSlack),
+                  get_index_room(false));
+}
+
+uint64_t SpaceBudget::get_index_room(bool is_for_client) {
+  if (configured_index_bytes_ == 0 && !profile_.is_rotational) return UINT64_MAX;
+  if (!is_for_client && RIDGE_IS_BUG_PLANTED("resync-ignores-index-limit")) return UINT64_MAX;
+  const uint64_t index_bytes = configured_index_bytes_ != 0
+                                   ? configured_index_bytes_
+                                   : std::max(get_capacity() / kCapacityToIndexRatio, kMinDefaultIndexSize);
+  const uint64_t max_count = index_bytes / kIndexEntrySize;
+  const uint64_t client_count = max_count - max_count / 8;
+  return subtract_saturating(is_for_client ? client_count : max_count, index_.get_blobs().size()) *
+         divide_rounding_up(get_capacity(), client_count);
 }
 
 uint64_t SpaceBudget::get_resync_reserve() {
@@ -58,14 +78,17 @@ uint64_t SpaceBudget::get_reserved_bytes() {
 }
 
 uint64_t SpaceBudget::get_client_bytes() {
-  return subtract_saturating(get_resync_bytes(), get_resync_reserve() + reserved_bytes_);
+  return std::min(subtract_saturating(get_resync_bytes(), get_resync_reserve() + reserved_bytes_),
+                  get_index_room(true));
 }
 
 uint64_t SpaceBudget::get_available_bytes() {
   // Compaction leaves up to 4% of garbage.
   const uint64_t reclaimable_bytes =
       subtract_saturating(index_.get_garbage_bytes(), index_.get_stored_bytes() / 25 + kCompactionSlack);
-  return subtract_saturating(get_resync_bytes() + reclaimable_bytes, get_resync_reserve() + reserved_bytes_);
+  return std::min(
+      subtract_saturating(get_resync_bytes() + reclaimable_bytes, get_resync_reserve() + reserved_bytes_),
+      get_index_room(true));
 }
 
 SpaceBudget::Claim SpaceBudget::claim_space(uint64_t byte_count) {
@@ -74,7 +97,8 @@ SpaceBudget::Claim SpaceBudget::claim_space(uint64_t byte_count) {
 }
 
 uint64_t SpaceBudget::get_segment_size_limit() {
-  const uint64_t limit = std::clamp(index_.get_stored_bytes() / 8, kInitialSegmentSize, kMaxSegmentSize);
+  const uint64_t limit =
+      std::clamp(index_.get_stored_bytes() / 8, kInitialSegmentSize, profile_.max_segment_size);
   return std::min(limit, std::max(get_capacity() / 48, kMinSegmentSize));
 }
 

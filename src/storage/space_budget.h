@@ -7,10 +7,12 @@
 #include "runtime/file_system.h"
 #include "runtime/task_group.h"
 #include "storage/blob_index.h"
+#include "storage/media_profile.h"
 
 namespace ridge::storage {
 
 inline constexpr uint64_t kMinCapacity = 4 * kMiB;
+inline constexpr uint64_t kMinIndexSize = 64 * kKiB;
 
 // Divides the free space of a target. Client writes stop first, then resync writes, and the rest is enough to
 // compact any one segment.
@@ -24,9 +26,14 @@ class SpaceBudget {
   // Counts the space of a write as used, from its admission until the index counts it.
   using Claim = std::unique_ptr<SpaceBudget, Releaser>;
 
-  // `capacity_bytes` is 0 if only the file system limits the target.
-  SpaceBudget(std::string directory, uint64_t capacity_bytes, const BlobIndex& index)
-      : directory_(std::move(directory)), configured_capacity_(capacity_bytes), index_(index) {}
+  // `capacity_bytes` and `max_index_bytes` are those of TargetOptions.
+  SpaceBudget(std::string directory, uint64_t capacity_bytes, uint64_t max_index_bytes,
+              const MediaProfile& profile, const BlobIndex& index)
+      : directory_(std::move(directory)),
+        configured_capacity_(capacity_bytes),
+        configured_index_bytes_(max_index_bytes),
+        profile_(profile),
+        index_(index) {}
 
   // Asks the file system for its free space. The getters repeat that in the background.
   Task<Status> query_disk_space();
@@ -43,6 +50,9 @@ class SpaceBudget {
   uint64_t get_client_bytes();
   // The same after compaction.
   uint64_t get_available_bytes();
+  // The free entries of the index, each as an equal share of the capacity. It limits the three values above.
+  // An eighth of the entries is only for resync.
+  uint64_t get_index_room(bool is_for_client);
   // The size of the reserve that only resync and compaction may use.
   uint64_t get_resync_reserve();
   // The part of PoolInfo::reserved_bytes that is free.
@@ -62,6 +72,8 @@ class SpaceBudget {
 
   std::string directory_;
   uint64_t configured_capacity_;
+  uint64_t configured_index_bytes_;
+  MediaProfile profile_;
   const BlobIndex& index_;
   uint64_t claimed_bytes_ = 0;
   uint64_t reserved_bytes_ = 0;

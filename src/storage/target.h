@@ -28,6 +28,10 @@ struct TargetOptions {
   // The time from the end of one scrub pass to the start of the next.
   Duration scrub_interval = 14 * 24h;
   uint64_t scrub_bytes_per_second = 128 * kMiB;
+  // The most memory for the index of blobs. 0 means a 6,400th of the capacity of a rotating disk, and no
+  // limit on flash.
+  uint64_t max_index_bytes = 0;
+  bool is_rotational = false;
   bool may_format = true;
   uint64_t first_damage_sequence = 0;
   // Other targets use the same RpcServer, so puts must not fill its request memory while the disk is slow.

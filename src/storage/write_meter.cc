@@ -1,6 +1,6 @@
 #include "storage/write_meter.h"
 
-#include "storage/segment_writer.h"
+#include <algorithm>
 
 namespace ridge::storage {
 namespace {
@@ -12,7 +12,7 @@ constexpr int kSampleCount = 16;
 WriteSample WriteMeter::get_oldest_write() const {
   if (writes_.empty()) return {};
   // The running batch may be almost complete.
-  return {completed_bytes_ - writes_.front().completed_bytes + std::min(batch_bytes_, kMaxBatchSize),
+  return {completed_bytes_ - writes_.front().completed_bytes + std::min(batch_bytes_, max_batch_size_),
           get_time() - writes_.front().start_time};
 }
 

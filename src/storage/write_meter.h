@@ -12,6 +12,8 @@ namespace ridge::storage {
 // Measures how fast a disk writes, so that a writer can tell a slow disk from one with a long queue.
 class WriteMeter {
  public:
+  explicit WriteMeter(uint64_t max_batch_size) : max_batch_size_(max_batch_size) {}
+
   // Counts a write as in progress until the result is destroyed.
   [[nodiscard]] auto track_write(uint64_t byte_count) {
     active_bytes_ += byte_count;
@@ -33,6 +35,7 @@ class WriteMeter {
 
   void finish_write(std::list<Write>::iterator write);
 
+  uint64_t max_batch_size_;
   std::list<Write> writes_;
   uint64_t active_bytes_ = 0;
   uint64_t batch_bytes_ = 0;  // Those of `active_bytes_` that were waiting when the running batch started.

@@ -6,6 +6,7 @@
 #include "base/simulation_hooks.h"
 #include "erasure/reed_solomon.h"
 #include "layout/health.h"
+#include "layout/media.h"
 #include "transfer/race.h"
 #include "transfer/target_load.h"
 
@@ -29,7 +30,7 @@ bool is_blob_missing(const Result<T>& result) {
 bool is_on_flash(const ChunkCopy& copy, const ClusterMap& map) {
   const TargetInfo* target =
       copy.layers.empty() ? nullptr : map.find_target(copy.layers.front().units.front().target_id);
-  return target == nullptr || !target->is_rotational;
+  return target == nullptr || !is_on_disk_tier(map, *target);
 }
 
 ByteRange get_unit_hull(std::span<const Extent> extents) {

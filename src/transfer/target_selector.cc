@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "layout/media.h"
 
 namespace ridge {
 namespace {
@@ -43,7 +44,8 @@ std::vector<const TargetInfo*> TargetSelector::draw_targets(
   std::ranges::stable_partition(
       targets, [&](const TargetInfo* target) { return !monitor_.is_domain_suspect(target->domain_id); });
   std::ranges::stable_partition(targets, [&](const TargetInfo* target) {
-    return preferred_group_id ? target->group_id == *preferred_group_id : !target->is_rotational;
+    return preferred_group_id ? target->group_id == *preferred_group_id
+                              : !is_on_disk_tier(*connection_.get_map(), *target);
   });
   std::ranges::stable_partition(targets, [&](const TargetInfo* target) { return is_healthy(*target); });
   return targets;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "layout/media.h"
 #include "raft/incarnation.h"
 #include "runtime/task_group.h"
 
@@ -42,8 +43,9 @@ std::vector<const TargetInfo*> rank_targets(const ClusterMap& map, std::span<con
   }
   std::ranges::shuffle(targets, get_runtime().get_random());
   // Replies wait for pages, so flash comes first.
-  std::ranges::stable_sort(
-      targets, {}, [](const TargetInfo* target) { return std::pair(target->health, target->is_rotational); });
+  std::ranges::stable_sort(targets, {}, [&](const TargetInfo* target) {
+    return std::pair(target->health, is_on_disk_tier(map, *target));
+  });
   return targets;
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/simulation_hooks.h"
 #include "cluster/trash_space.h"
+#include "layout/media.h"
 #include "layout/pools.h"
 #include "layout/writable_space.h"
 #include "meta/files/resync/resync_queue.h"
@@ -18,6 +19,22 @@ constexpr uint64_t kWindowPermitCount = kMaxWindowFileCount * 1024;
 constexpr Duration kTrashSizeLifetime = 1s;
 // A file that resync has parked for this long counts as failing.
 constexpr Duration kStallTimeout = 5s;
+// The units of a smaller file each cost a seek for little data, and an entry in their target's index.
+constexpr uint64_t kMinRotatingFileSize = 2 * kMiB;
+
+// True if `conversion` would move a small file from flash to rotating disks.
+bool should_stay_on_flash(const FileLayout& layout, const LifecycleConversion& conversion,
+                          const ClusterMap& map) {
+  if (conversion.should_keep_pools || get_allocated_bytes(layout) >= kMinRotatingFileSize ||
+      RIDGE_IS_BUG_PLANTED("small-file-moves-to-disk"))
+    return false;
+  bool has_rotating_destination = false;
+  for (size_t index = 0; index < std::max<size_t>(conversion.policy.pool_ids.size(), 1); ++index)
+    has_rotating_destination |= is_pool_rotational(map, get_policy_pool(conversion.policy, index));
+  return has_rotating_destination &&
+         !std::ranges::all_of(list_synchronized_pools(layout),
+                              [&](PoolId pool_id) { return is_pool_rotational(map, pool_id); });
+}
 
 Error make_interrupted_error() { return {ErrorCode::kInterrupted, "the file or its rule has changed"}; }
 
@@ -60,11 +77,15 @@ Status check_resync(const Inode& inode, bool is_paused) {
 
 Result<ConversionPlan> plan_rule_conversion(const FileLayout& layout, const LifecycleConversion& conversion,
                                             const ClusterMap& map) {
+  const bool stays_on_flash = should_stay_on_flash(layout, conversion, map);
   const ConversionOptions options{.should_keep_sync_mode = true,
-                                  .should_keep_pools = conversion.should_keep_pools,
+                                  .should_keep_pools = conversion.should_keep_pools || stays_on_flash,
                                   .should_keep_mirrors = conversion.should_keep_mirrors};
-  RIDGE_ASSIGN(const ConversionGoal goal, make_conversion_goal(layout, conversion.policy, options, map));
-  return plan_conversion(layout, goal, map);
+  const Result<ConversionGoal> goal = make_conversion_goal(layout, conversion.policy, options, map);
+  // The flash pool may have too few failure domains for the layout of the rule.
+  if (stays_on_flash && goal.has_error_code(ErrorCode::kRefused)) return ConversionPlan();
+  RIDGE_TRY(goal);
+  return plan_conversion(layout, *goal, map);
 }
 
 RuleConverter::RuleConverter(Namespace& services) : services_(services), window_(kWindowPermitCount) {}

@@ -36,6 +36,7 @@ add_test(NAME simulation_lifecycle COMMAND ${simulate} --jobs 1 --seed-count 10 
 add_test(NAME simulation_override COMMAND ${simulate} --jobs 1 --seed-count 100 --override)
 add_test(NAME simulation_placement COMMAND ${simulate} --jobs 1 --seed-count 20 --placement)
 add_test(NAME simulation_power_cut COMMAND ${simulate} --jobs 1 --seed-count 60 --power-cut)
+add_test(NAME simulation_rotating COMMAND ${simulate} --jobs 1 --seed-count 6 --rotating)
 add_test(NAME simulation_upgrade COMMAND ${simulate} --jobs 1 --seed-count 20 --upgrade)
 add_test(NAME simulation_mounts COMMAND ${simulate} --jobs 1 --seed-count 134 --mounts)
 add_test(NAME simulation_mounts_replay COMMAND ${simulate} --jobs 1 --first-seed 101 --seed-count 20 --mounts --replay)
@@ -218,6 +219,15 @@ ridge_add_planted_bug_test(regrouping-not-rechecked "divided stripe in a new gro
 ridge_add_planted_bug_test(repair-ignores-placement-group "divided stripe after (writes|repair)" --placement)
 ridge_add_planted_bug_test(split-forgets-pool "wrong pool of a mirror" --placement)
 ridge_add_planted_bug_test(writes-overflow-pool "overflow of a full pool" --placement)
+
+# Rotating disks.
+ridge_add_planted_bug_test(checks-never-deferred "a check does not wait" --rotating)
+ridge_add_planted_bug_test(resync-ignores-index-limit "unbounded index" --rotating)
+ridge_add_planted_bug_test(one-failure-delay "rebuild within the pool's failure delay" --rotating)
+ridge_add_planted_bug_test(scrub-ignores-other-work "scrub does not yield" --rotating)
+ridge_add_planted_bug_test(small-file-moves-to-disk "small file on a rotating disk" --rotating)
+ridge_add_planted_bug_test(sweep-ignores-disk-order "a seek for each read" --rotating)
+ridge_add_planted_bug_test(sweep-starves-oldest-read "starved read" --rotating)
 
 # Past bugs of the mount.
 ridge_add_planted_bug_test(cached-directory-not-validated "stale path" --mounts)

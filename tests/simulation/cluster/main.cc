@@ -27,6 +27,7 @@
 #include "simulation/cluster/override_check.h"
 #include "simulation/cluster/placement_check.h"
 #include "simulation/cluster/power_cut_check.h"
+#include "simulation/cluster/rotating_disk_check.h"
 #include "simulation/cluster/trash_workload.h"
 #include "simulation/cluster/upgrade_check.h"
 #include "simulation/cluster/user_redundancy_check.h"
@@ -52,7 +53,7 @@ class FailureCollector final : public testing::EmptyTestEventListener {
 };
 
 Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool is_page_cache_only,
-                    uint32_t shard_count) {
+                    uint32_t shard_count, bool has_rotating_disks) {
   get_hooks().has_injected_fault = false;
   get_hooks().fastest_meta_clock = {};
   get_hooks().abandoned_inode_ids.clear();
@@ -69,6 +70,10 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
     scenario.cluster.meta.shard.orphan_retention = 32s;
     scenario.cluster.meta.shard.lease_validity_period = 1s;
     scenario.cluster.meta.shard.max_clock_rate_percent = ShardOptions().max_clock_rate_percent;
+  }
+  if (has_rotating_disks) {
+    scenario.cluster.target.is_rotational = true;
+    scenario.disk_conditions = kRotatingDisk;
   }
   if (shard_count != 0) scenario.cluster.shard_count = shard_count;
   spdlog::info("scenario: {}", format_scenario(scenario));
@@ -158,6 +163,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   bool should_check_override = false;
   bool should_check_placement = false;
   bool should_check_power_cut = false;
+  bool should_check_rotating_disks = false;
   bool should_check_upgrade = false;
   bool should_run_mounts = false;
   CLI::App parser("Simulates a cluster under faults, and stops at the first seed that fails.");
@@ -175,6 +181,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   parser.add_flag("--override", should_check_override, "Runs only the check of overridden shards");
   parser.add_flag("--placement", should_check_placement, "Runs only the check of pools and placement groups");
   parser.add_flag("--power-cut", should_check_power_cut, "Runs only the check of a power cut");
+  parser.add_flag("--rotating", should_check_rotating_disks, "Runs only the check of rotating disks");
   parser.add_flag("--upgrade", should_check_upgrade, "Runs only the check of a rolling upgrade");
   parser.add_flag("--mounts", should_run_mounts,
                   "Runs only mounts on a model of the kernel, and their workloads");
@@ -198,8 +205,10 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
           if (should_check_override) return ridge::check_override(simulator);
           if (should_check_placement) return ridge::check_pools_and_groups(simulator);
           if (should_check_power_cut) return ridge::check_power_cut(simulator);
+          if (should_check_rotating_disks) return ridge::check_rotating_disks(simulator);
           if (should_check_upgrade) return ridge::check_upgrade(simulator);
-          return ridge::run_scenario(simulator, required_fault_name, is_page_cache_only, shard_count);
+          return ridge::run_scenario(simulator, required_fault_name, is_page_cache_only, shard_count,
+                                     seed % 8 == 5);
         },
         seed, std::chrono::minutes(20));
     const nlohmann::json result = {{"seed", seed},

@@ -75,7 +75,7 @@ class PlacementCheck {
       const std::string name = fmt::format("storage-{}", cluster_.get_storage_names().size());
       StorageServerOptions& options = cluster_.get_storage_options(name);
       options.pool_name = pool_name;
-      options.is_rotational = pool_name == "disk";
+      for (TargetOptions& target : options.targets) target.is_rotational = pool_name == "disk";
       options.targets.front().capacity_bytes = capacity_bytes;
       cluster_.start_node(name);
     }

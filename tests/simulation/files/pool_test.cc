@@ -24,9 +24,10 @@ class Pools {
                                             .target = {.capacity_bytes = kGiB, .cache_bytes = 0}});
     for (uint32_t index = 0; index < 2 * kPoolSize; ++index) {
       StorageServerOptions& options = cluster->get_storage_options(fmt::format("storage-{}", index));
-      options.is_rotational = index < kPoolSize;
-      options.pool_name = options.is_rotational ? "disk" : "flash";
-      if (options.is_rotational) options.targets.front().capacity_bytes = disk_capacity_bytes;
+      const bool is_rotational = index < kPoolSize;
+      options.pool_name = is_rotational ? "disk" : "flash";
+      options.targets.front().is_rotational = is_rotational;
+      if (is_rotational) options.targets.front().capacity_bytes = disk_capacity_bytes;
     }
     CO_ASSERT_OK(co_await cluster->start());
     CO_ASSERT_ASSIGN(client, co_await Client::connect({.connection = cluster->get_connection_options()}));

@@ -57,6 +57,25 @@ TEST_F(ConfigFilesTest, CreatedFilesArePrivateAndBelongToOneCluster) {
   }
 }
 
+TEST_F(ConfigFilesTest, ReadsTheFailureDelaysOfPools) {
+  const auto load_setting = [&](const std::string& value) {
+    return load_node_config(
+        write_file("test.toml", "pool_failure_delay = " + value + "\n" + read_file(kNodeConfigName)));
+  };
+  const std::map<std::string, Duration> expected = {{"disk", 2h}, {"flash", 30s}};
+  EXPECT_EQ(load_setting(R"({ disk = "2h", flash = 30 })").value().root.pool_failure_delays, expected);
+  for (const char* value : {R"("2h")", R"({ disk = "0s" })", "{ disk = true }", R"({ "a b" = "2h" })"})
+    EXPECT_THAT(load_setting(value).error().message, HasSubstr("pool_failure_delay"));
+}
+
+TEST_F(ConfigFilesTest, MediaAndNotThePoolNameMakesTargetsRotational) {
+  NodeConfig config{.pool_name = "disk", .target_directories = {"/proc/absent"}};
+  EXPECT_FALSE(make_storage_server_options(config).value().targets.front().is_rotational);
+  config.pool_name = "archive";
+  config.media = "disk";
+  EXPECT_TRUE(make_storage_server_options(config).value().targets.front().is_rotational);
+}
+
 TEST_F(ConfigFilesTest, NeverReplacesSecret) {
   const std::string secret = read_file(kSecretFileName);
   EXPECT_TRUE(create_cluster_files(directory_, {}).has_error_code(ErrorCode::kAlreadyExists));

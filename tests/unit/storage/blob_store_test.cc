@@ -177,7 +177,7 @@ SIMULATION_TEST_F(Requests, SlowDiskGetsOneBatchAtATimeAfterAFewFastOnes) {
 
 SIMULATION_TEST_F(Requests, FailedWriteOrSyncStopsWritesButNotReads) {
   const std::vector<TestBlob> blobs = make_test_blobs(3, 1000);
-  for (const DiskConditions conditions :
+  for (const DiskConditions& conditions :
        {DiskConditions{.write_error_probability = 1}, DiskConditions{.sync_error_probability = 1}}) {
     store.reset();
     get_disk().wipe();

@@ -40,7 +40,7 @@ SIMULATION_TEST_F(Scheduling, SharesBytesByWeightWhateverTheRequestCountAndSize)
   const double client_bytes = completed_bytes[to_integer(DiskClass::kClientWrite)];
   EXPECT_NEAR(completed_bytes[to_integer(DiskClass::kResync)] / client_bytes, 4.0 / 8, 0.03);
   EXPECT_NEAR(completed_bytes[to_integer(DiskClass::kScrub)] / client_bytes, 1.0 / 8, 0.01);
-  EXPECT_LE(max_active_bytes, DiskScheduler::kMaxActiveCost);
+  EXPECT_LE(max_active_bytes, kFlashProfile.max_active_cost);
 }
 
 Task<> issue_flow_writes(Scheduling& disk, FlowId flow_id, uint64_t size, double& completed_bytes) {

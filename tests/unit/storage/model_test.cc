@@ -21,6 +21,8 @@ struct ModelBlob {
 
 class ModelRun : StoreFixture {
  public:
+  explicit ModelRun(bool is_rotational) { options.is_rotational = is_rotational; }
+
   Task<> run_scenario() {
     options.capacity_bytes = draw_number(2) == 0 ? 0 : 8 * kMiB;
     for (uint64_t number = 0; number < kBlobNumberCount; ++number) {
@@ -137,13 +139,15 @@ class ModelRun : StoreFixture {
   uint64_t scrub_sequence_ = 0;
 };
 
-Task<> run_model(Simulator& /*simulator*/) { co_await ModelRun().run_scenario(); }
+Task<> run_model(Simulator& /*simulator*/) { co_await ModelRun(false).run_scenario(); }
+Task<> run_rotating_model(Simulator& /*simulator*/) { co_await ModelRun(true).run_scenario(); }
 
 TEST(StorageModel, AcknowledgedBlobsSurviveEveryFault) {
   const uint64_t first_seed = get_test_seed() * kSeedCount;
   for (uint64_t seed = first_seed; seed < first_seed + kSeedCount && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "simulator seed " << seed);
     run_simulation(run_model, seed);
+    if (seed % 2 == 0) run_simulation(run_rotating_model, seed);
   }
 }
 
