@@ -14,6 +14,7 @@ All times are virtual. [Performance](../docs/performance.md#rotating-disks) has 
 | Each background read took a seek, and small write batches came between them | Sweeps in disk order, which alternate with the batches | With the larger batches, migration: 24% to 38% (400 MB a disk). Repair: 15% to 19% |
 | The first reads of a segment each opened it, and the opens ended in random order. One trace had 135 seeks for 144 sorted reads | Open the segment before joining a sweep | Together with the next row, migration: 38% to 70% (800 MB a disk) |
 | A rule polls each file with a random backoff, so the checks of neighbouring blobs arrive up to 0.5 s apart | A check waits up to 1 s for its neighbours while the disk is written | |
+| A young target's segments had 32 MiB, and each new one costs three syncs and two seeks | They start at 256 MiB. This was the last change | Writes: 76% to 88%. Migration: 69% to 74% |
 | Scrub read 512 KiB at a time at its full rate | Reads of 8 MiB, and a tenth of a busy disk | Writes beside scrub: 40% to 76% |
 | Compaction sought twice for each 2 MiB | Appends of 16 MiB | 31% to 78% |
 | 74,505 footers | Segments of 2 GiB: 9,313 footers | 768 s to 108 s, with the scan of one full open segment |
@@ -28,12 +29,12 @@ With one writer and one shard it is roughly the disk's order, but the workers' q
 No order would help a real cluster: in a placement group of 720 disks, about 1% of a survivor's blobs share a stripe with the lost disk (calculated).
 Units of 6 MB would need stripes across files, and so one blob in several records. Repair is fast there because all 720 disks take part.
 
-**Migration** is just below 70%, and half of that traffic is the check before a release. From the command to the last release it is 58%, which includes the rule's delay and the last checks.
+**Migration** meets the goal only as traffic: half of it is the check before a release. From the command to the last release it is 61 to 62%, which includes the rule's delay and the last checks.
 
 | Variation | Writes | Migration |
 | --- | --- | --- |
-| A sync of 28 ms, as if the file system sought to its journal and back | 53% | 58% |
-| 11 MB in flight for each disk, not 45 MB | 61% | |
+| A sync of 28 ms, as if the file system sought to its journal and back | 73% | 67% |
+| 11 MB in flight for each disk, not 45 MB | 68% | |
 | One shard, so 50 MB in the rule's window for each disk, not 200 MB | | 48% |
 
 ## Options that were not built

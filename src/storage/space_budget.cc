@@ -7,7 +7,8 @@
 namespace ridge::storage {
 namespace {
 
-constexpr uint64_t kInitialSegmentSize = 32 * kMiB;
+// A target starts with segments of an eighth of the maximum size.
+constexpr uint64_t kInitialSegmentDivisor = 8;
 constexpr uint64_t kMinSegmentSize = 512 * kKiB;
 // Covers the state files, and the padding of the batches and the footer that one compaction writes.
 constexpr uint64_t kCompactionSlack = 128 * kKiB;
@@ -98,7 +99,8 @@ SpaceBudget::Claim SpaceBudget::claim_space(uint64_t byte_count) {
 
 uint64_t SpaceBudget::get_segment_size_limit() {
   const uint64_t limit =
-      std::clamp(index_.get_stored_bytes() / 8, kInitialSegmentSize, profile_.max_segment_size);
+      std::clamp(index_.get_stored_bytes() / 8, profile_.max_segment_size / kInitialSegmentDivisor,
+                 profile_.max_segment_size);
   return std::min(limit, std::max(get_capacity() / 48, kMinSegmentSize));
 }
 

@@ -97,6 +97,7 @@ void fill_disk(const RotatingDiskOptions& options, const storage::TargetDirector
   DiskSnapshot snapshot = get_disk().take_snapshot(kDirectory);
   for (uint32_t number = 1; number <= segment_count; ++number) {
     std::vector<storage::FooterEntry> entries;
+    entries.reserve(entry_count);
     for (uint32_t index = 0; index < entry_count; ++index)
       entries.push_back({get_blob_id(number * entry_count + index), index * record_size, kMeanUnitSize});
     const storage::DiskPosition end =
