@@ -285,8 +285,16 @@ class ReplicaHost::Implementation {
         co_await yield_now();
       pacer_.begin_pass(changed_shards_);
       for (const ShardId shard_id : std::exchange(changed_shards_, {})) process_replica(shard_id);
+      pacer_.end_pass([this] { return count_waiting_transactions(); });
       sender_.flush();
     }
+  }
+
+  int count_waiting_transactions() const {
+    int transaction_count = 0;
+    for (const auto& [shard_id, replica] : replicas_)
+      transaction_count += replica->count_waiting_transactions();
+    return transaction_count;
   }
 
   void process_replica(ShardId shard_id) {

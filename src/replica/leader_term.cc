@@ -151,6 +151,7 @@ Task<> LeaderTerm::commit_transaction() {
 }
 
 Task<> LeaderTerm::wait_for_result(uint64_t batch_sequence, uint64_t read_sequence) {
+  const std::shared_ptr<char> token = wait_token_;
   while (confirmed_read_ < read_sequence) co_await read_confirmed_[read_sequence % 2].wait();
   if (committed_batch_ < batch_sequence) {
     co_await batches_[batch_sequence - batches_.front().sequence].committed.wait();

@@ -36,6 +36,7 @@ class LeaderTerm final : public Leadership, private Transaction {
   void report_progress();
   // True while background work waits after a slow transaction.
   bool is_background_paused() const { return get_time() < background_resume_time_; }
+  int count_waiting_transactions() const { return static_cast<int>(wait_token_.use_count()) - 1; }
 
   ShardId get_shard_id() const override { return options_.shard_id; }
   uint64_t get_term() const override { return term_; }
@@ -99,6 +100,7 @@ class LeaderTerm final : public Leadership, private Transaction {
   // Small pairs that scans have read from the store, because a lookup or a removal usually follows a listing.
   // write() erases its key.
   absl::flat_hash_map<std::string, std::string> scanned_pairs_;
+  std::shared_ptr<char> wait_token_ = std::make_shared<char>();  // Each waiting transaction shares it.
   uint64_t confirmed_read_ = 0;
   std::array<Condition, 2> read_confirmed_;  // By the parity of the read sequence number.
 

@@ -12,6 +12,9 @@ class Replica {
 
   // After any change of the node, call process() soon.
   raft::Node& get_node() { return node_; }
+  int count_waiting_transactions() const {
+    return leader_term_ ? leader_term_->count_waiting_transactions() : 0;
+  }
   GroupStore& get_store() { return store_; }
   DigestChecker& get_digest_checker() { return digest_checker_; }
   uint64_t get_pinned_index() const { return snapshot_sender_.get_pinned_index(); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 #include <functional>
@@ -15,9 +16,8 @@ namespace ridge {
 // (journal/510-batching-on-busy-hosts.md).
 class RoundPacer {
  public:
-  // Bounds the interval while only one group is active, as for a lone caller. The bound grows with the square
-  // of the groups in each of the last two rounds. One round proves nothing, because a tick has all groups.
-  static constexpr Duration kMaxLoneInterval = 4ms;
+  // Bounds the interval for each transaction that waits for a round, so that a lone caller waits little.
+  static constexpr Duration kMaxIntervalPerTransaction = 4ms;
 
   // A null `get_interval` means zero.
   explicit RoundPacer(std::function<Duration()> get_interval) : get_interval_(std::move(get_interval)) {}
@@ -31,21 +31,22 @@ class RoundPacer {
     if (now < next_round_time_)
       next_round_time_ = std::min(next_round_time_, last_round_time_ + get_interval_());
     may_start_round_ = now >= next_round_time_;
-    if (!may_start_round_) return;
-    shard_ids.merge(std::exchange(delayed_shard_ids_, {}));
-    if (group_count_ > 0) previous_group_count_ = std::exchange(group_count_, 0);
+    if (may_start_round_) shard_ids.merge(std::exchange(delayed_shard_ids_, {}));
   }
   bool may_start_round() const { return may_start_round_; }
   // Call it for each leader that the pass has processed.
   void record_leader(ShardId shard_id, bool has_messages) {
-    if (!may_start_round_) {
-      delayed_shard_ids_.insert(shard_id);
-    } else if (has_messages && get_interval_) {
-      const int active_count = std::min(++group_count_, previous_group_count_);
-      last_round_time_ = get_time();
-      next_round_time_ =
-          last_round_time_ + std::min(get_interval_(), active_count * active_count * kMaxLoneInterval);
-    }
+    if (!may_start_round_) delayed_shard_ids_.insert(shard_id);
+    has_started_round_ |= may_start_round_ && has_messages;
+  }
+  // `count_transactions` returns how many wait for their commit or confirmation, in all groups.
+  void end_pass(absl::FunctionRef<int()> count_transactions) {
+    if (!std::exchange(has_started_round_, false) || !get_interval_) return;
+    Duration interval = get_interval_();
+    if (interval > kMaxIntervalPerTransaction)
+      interval = std::min(interval, kMaxIntervalPerTransaction * std::max(count_transactions(), 1));
+    last_round_time_ = get_time();
+    next_round_time_ = last_round_time_ + interval;
   }
 
  private:
@@ -54,8 +55,7 @@ class RoundPacer {
   TimePoint last_round_time_;
   TimePoint next_round_time_ = TimePoint::min();
   bool may_start_round_ = true;
-  int group_count_ = 0;  // Of the last round.
-  int previous_group_count_ = 1;
+  bool has_started_round_ = false;  // In the present pass.
 };
 
 }  // namespace ridge

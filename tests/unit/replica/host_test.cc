@@ -49,8 +49,29 @@ SIMULATION_TEST_F(ReplicaHostTest, ReplacesPausedLeaderQuickly) {
   EXPECT_LT(max_delay, 2500ms);
 }
 
+Task<> call_repeatedly(CounterCluster& cluster, int call_count) {
+  for (int index = 0; index < call_count; ++index) co_await cluster.call_leader(kShard, kIncrement);
+}
+
+SIMULATION_TEST_F(ReplicaHostTest, RoundIntervalGrowsWithWaitingTransactions) {
+  static constexpr Duration kHostInterval = 40ms;
+  constexpr int kCallCount = 20;
+  cluster.options.get_round_interval = [] { return kHostInterval; };
+  co_await start_cluster(3);
+  co_await call_repeatedly(cluster, 1);
+  for (const int caller_count : {1, 5, 50}) {
+    const Duration interval = std::min(kHostInterval, caller_count * RoundPacer::kMaxIntervalPerTransaction);
+    const TimePoint start_time = get_time();
+    TaskGroup callers;
+    for (int index = 0; index < caller_count; ++index) callers.spawn(call_repeatedly(cluster, kCallCount));
+    co_await callers.join();
+    EXPECT_GE(get_time() - start_time, kCallCount * interval / 2) << caller_count;
+    EXPECT_LT(get_time() - start_time, kCallCount * interval * 2) << caller_count;
+  }
+}
+
 SIMULATION_TEST_F(ReplicaHostTest, PacedRoundsCarryAllWaitingRequests) {
-  static constexpr Duration kInterval = RoundPacer::kMaxLoneInterval;
+  static constexpr Duration kInterval = RoundPacer::kMaxIntervalPerTransaction;
   cluster.options.get_round_interval = [] { return kInterval; };
   co_await start_cluster(3);
   uint64_t value = 1;
