@@ -45,8 +45,56 @@ The next two change the servers' cost, so they ran one after another, once each,
 | Up to 48 ms and 300 ms | 325; 248 | 7.0; 5.5 |
 
 [510](510-batching-on-busy-hosts.md) found no gain from either, with 24 mounts. A delay that saves messages has to be as long as the scheduler's, so both now grow with the queue of each CPU, to 40 ms and 100 ms.
-The second stays well below the 500 ms after which a silent storage server is replaced. Rounds are over 4 ms apart only while several groups have requests, so a lone caller waits as before.
+The second stays well below the 500 ms after which a silent storage server is replaced. Rounds are at most 4 ms apart for each waiting transaction, so a lone caller waits as before.
+The first version counted the groups of the last two rounds instead. That count fell to one whenever a request found its thread idle: 451; 458 µs and 6.3; 7.0 context switches, against 393; 298 and 3.9; 3.7.
 The host's load is sampled less often while the queues are long; that was not measured by itself.
+
+## All changes together
+
+200 mounts, 300 storage servers and 80,000 files, in three alternating runs at a load average of 290 to 510. Every byte was verified. "After" also has 40 minutes of other changes.
+
+| | Caller | Mount | Metadata | Storage | All |
+| --- | --- | --- | --- | --- | --- |
+| Write, before | 221, 221, 226 | 1,026, 1,034, 1,159 | 570, 568, 627 | 270, 272, 291 | 2,088, 2,095, 2,303 |
+| After | 183, 215, 222 | 774, 910, 945 | 343, 386, 509 | 230, 265, 288 | 1,529, 1,775, 1,963 |
+| Read, before | 220, 216, 239 | 1,047, 992, 1,344 | 497, 498, 619 | 138, 138, 167 | 1,902, 1,844, 2,369 |
+| After | 198, 228, 194 | 901, 997, 780 | 318, 392, 327 | 121, 137, 115 | 1,538, 1,754, 1,416 |
+
+Files of 3.75 MB cost the mounts the same, in one simultaneous run: 6,983; 6,843 µs before and 7,025; 6,946 after. Each took about 520 page faults there, with only 16 files for a mount.
+
+No idle machine was available, so H1 to H3 were not timed again, and neither was the holding of [510](510-batching-on-busy-hosts.md) on an idle host. By the code, holding, binding and spacing are all off while no thread waits for a CPU.
+
+## Roofline
+
+The limits of [600](600-checkpoint-runs.md) are 385 to 470 µs of 32 cores for a file. So H1 allows 1,540 to 1,880 µs for the write, and 1,160 to 1,410 for the read. The write is near its bound at 200 mounts, and 400 cost more.
+The read and H3 are still missed.
+
+| Floor for a file, µs | Write | Read | Source |
+| --- | --- | --- | --- |
+| 23 FUSE requests to a server that does nothing, with the caller | 260 to 290 | The same | [510](510-batching-on-busy-hosts.md) |
+| The bytes | 150 to 175 | Half | The stream limit |
+| Today's code with warm caches, on one CPU | 938 | 899 | The first table |
+
+What stops the rest:
+
+- **16 FUSE requests for the path.** Each costs two wake-ups, and touches about 20 tables of the mount with cold caches. Only a timeout in the kernel removes them. An endless timeout for a directory's attributes would remove the 8 getattr requests,
+  because each lookup renews the mode. But `fstat` and the check of a walk's first directory would then use old attributes during a pause of the mount.
+- **Four metadata requests for a read:** the open with its log write, a confirmation for the data, one for the end of the file, and the release. Without a clock each call needs its own.
+
+Not built, with estimates from the profile: answers to a walk's steps without coroutines (60 µs, but a second copy of each handler's checks), reading the caller's path on the main thread (60 µs, but a page fault on this mount would deadlock),
+and a dependency on a session's key without a read of the store (2% of the metadata nodes' time).
+
+## `-o deferred_creates`
+
+It stays. Three simultaneous runs with 4 mounts for each option, 8 ranks on each, and creates with `O_TRUNC`, at a load average of over 1,000:
+
+| Option | Mount, µs | Seconds |
+| --- | --- | --- |
+| None | 428, 449, 523 | 4.6, 5.0, 4.6 |
+| `leases` | 321, 322, 396 | 3.7, 3.9, 3.8 |
+| `deferred_creates`, which implies `leases` | 284, 313, 343 | 3.8, 3.9, 3.4 |
+
+It saves 3 to 13% of the mount's CPU time, and one of a file's two metadata requests. The elapsed times show no gain, but they say little at that load. Repeat them on an idle machine before removing it.
 
 ## What gained nothing
 
