@@ -43,9 +43,12 @@ The servers and the analyst ran at nice -15, without the spacing for a busy host
 With the writers' uid and the spacing for a busy host, all four changes took the median from 16.5 and 20.3 ms to 9.7 and 8.9, and the p99 from 67 and 63 ms to 57. The burst took 11.9 and 12.8 s before, and 12.6 and 11.5 s after.
 These 200 clients do not reproduce the wait of seconds. The simulation has its cause: a read started after all 4,000 creates of as many clients without classes, and before half of them with classes.
 
+With another uid and the default spacing for a busy host, at a load average of 140 to 190, **only the median improved**: from 19.5, 19.3 and 18.9 ms to 11.0, 12.2 and 13.0.
+The p99 was 69, 63 and 43 ms before and 56, 67 and 75 after, and 40 to 87 when idle. The burst took 10.3 to 10.9 s before and 10.0 to 10.3 s after. That build also has [640](640-cpu-of-a-mounted-burst.md) and [666](666-cheaper-removal.md).
+
 One run after the change gave these medians: 9 ms idle, 10 beside `fsck`, 10 beside `rm -r`, 7 after a restart of all metadata nodes, and 18 beside four `layout -r`. Each p99 was 50 to 80 ms, as when idle.
 
-In two runs with the drain, one call took 1.2 and 1.5 s. The cause is unknown.
+In two runs with the drain, one call took 1.2 and 1.5 s. The cause is unknown. It did not recur in the last three runs, whose logs show no election.
 
 Wrong guess: that the spacing slows an idle cluster, which consecutive runs suggested. Two clusters side by side had medians of 1.7 to 2.1 ms with it and 2.0 to 3.2 without.
 Real-time priority did not reduce the noise.

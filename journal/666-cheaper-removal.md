@@ -18,6 +18,8 @@ CPU time of the three metadata nodes until they were idle again, in µs for a fi
 | The leader keeps the small pairs that scans have read, until they are written | 60, 61, 59 | 25.3, 26.3, 25.2 |
 | A page's files are removed in the order of their inodes | 52, 56, 56 | 23.4, 23.4, 23.3 |
 
+With an expiry after 10 s, one pair of runs took 114 µs before and 93 after.
+
 The kept pairs take up to about 3 MB for each shard that a node leads.
 `EmptyRanges::exclude_key` took 1.9% of a node in a burst. It now remembers the gap of the last key. That was not measured again.
 
