@@ -57,6 +57,9 @@ def test_job_waits_for_its_checkpoint_without_a_key(start_cluster: Callable[...,
     assert layouts == [cluster.get_layout("/run/b.nc")]
     assert parse_json_lines(run_as_user("--json", "quota", "get", "run").stdout)[0]["used_bytes"] == 200_000
     assert b"lacks read permission" in run_as_user("layout", "private", exit_code=3).stderr
+    # As with a user key, a wait needs only search permission.
+    rows = parse_json_lines(run_as_user("--json", "resync", "wait", "private").stdout)
+    assert [(row["path"], row["result"]) for row in rows] == [("/private", "ok")]
     run_as_user("resync", "wait", "missing", exit_code=3)
     for name in ("single", "closed/single"):
         cluster.run("mkdir", "-p", "ridge:/scratch/closed")

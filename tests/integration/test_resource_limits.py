@@ -71,13 +71,14 @@ def test_failed_allocation_in_the_library_is_an_error(shared_cluster, store_dire
     check_outcome(result.returncode, 0)
 
 
-def test_wait_without_a_key_takes_more_directories_than_descriptors(shared_mounts, store_directory, tmp_path):
+@pytest.mark.parametrize("wrapper", [(), WITHOUT_CHANNEL], ids=["channel", "no channel"])
+def test_wait_without_a_key_takes_more_directories_than_descriptors(shared_mounts, store_directory, tmp_path,
+                                                                    wrapper):
     paths = [shared_mounts[0] / store_directory[1:] / str(index) for index in range(100)]
     for path in paths:
         path.mkdir()
         (path / "file").touch()
-    result = subprocess.run([*WITHOUT_CHANNEL, "prlimit", "--nofile=64",
-                             *make_command("resync", "wait", *paths)],
+    result = subprocess.run([*wrapper, "prlimit", "--nofile=64", *make_command("resync", "wait", *paths)],
                             env=make_environment(tmp_path / "absent.toml"))
     assert result.returncode == 0
 

@@ -81,6 +81,7 @@ def test_second_mapping_removes_no_fence(start_cluster, mount_point):
              "inherited": ("posix", f"{MAP}; continue_in_child(); {LOCK}", store),
              "opener-exits": ("posix", f"{MAP}; exit_parent(); {LOCK}", store),
              "daemon": ("flock", f"{MAP}; exit_parent(); {LOCK}; exit_parent()", store),
+             "open-after-loss": ("flock", LOCK, f"{MAP}\n{store}"),
              "exit": ("flock", f"{LOCK}; {MAP}", f"{STORE_INTO_CACHED_PAGE}os._exit(0)"),
              "close": ("posix", f"{LOCK}; {MAP}",
                        f"{STORE_INTO_CACHED_PAGE}os.closerange(descriptor, descriptor + 1); mapping.flush()")}
