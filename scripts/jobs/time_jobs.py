@@ -1,15 +1,17 @@
 #!/usr/bin/python3
-"""Times netCDF, NCO, Fortran and coreutils programs in any directory, and checks their results.
+"""Times netCDF, Python, git and other everyday programs in any directory, and checks their results.
 
 It prints one JSON object with the seconds of each job. It needs the packages of scripts/packages/jobs.txt.
 """
 
 import argparse
+import importlib.util
 import json
 import multiprocessing
 import os
 import shutil
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -19,20 +21,32 @@ import numpy
 from numpy.typing import NDArray
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
-JOB_NAMES = ("netcdf", "ncatted", "ncks", "ncrcat", "fortran", "readers", "streams", "tree")
+JOB_NAMES = ("netcdf", "ncatted", "ncks", "ncrcat", "fortran", "readers", "streams", "tree", "cdo", "zarr",
+             "imports", "copies")
 FILES_PER_DIRECTORY = 100
 READER_COUNT = 16
+# The cost of a lookup can grow with its depth.
+RUN_PATH = "projects/climate/user/run"
+IMPORTED_PACKAGES = ("numpy", "pandas", "xarray")
+ZARR_SOURCE = """
+import sys, numpy, zarr
+values = numpy.arange(int(sys.argv[3]) * 8192).reshape(-1, 8192)
+if sys.argv[1] == "write":
+    zarr.save_array(sys.argv[2], values, chunks=(1, 8192), compressor=None)
+else:
+    sys.exit(not numpy.array_equal(zarr.load(sys.argv[2]), values))
+"""
 
 
 def run_program(*command: object) -> str:
     return subprocess.run(list(map(str, command)), check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def write_classic_file(path: Path, record_count: int) -> NDArray[numpy.float32]:
-    values = numpy.random.default_rng().random((record_count, 720, 1440), dtype=numpy.float32)
+def write_classic_file(path: Path, record_count: int, row_count: int = 720) -> NDArray[numpy.float32]:
+    values = numpy.random.default_rng().random((record_count, row_count, 1440), dtype=numpy.float32)
     with tempfile.NamedTemporaryFile() as local_file:
         with netCDF4.Dataset(local_file.name, "w", format="NETCDF3_64BIT_OFFSET") as dataset:
-            for name, size in (("time", None), ("lat", 720), ("lon", 1440)):
+            for name, size in (("time", None), ("lat", row_count), ("lon", 1440)):
                 dataset.createDimension(name, size)
             dataset.createVariable("temperature", "f4", ("time", "lat", "lon"))[:] = values
         shutil.copyfile(local_file.name, path)
@@ -133,7 +147,7 @@ class Jobs:
             self.durations_s[name] = json.loads(report)["jobs"][0]["read"]["runtime"] / 1000
 
     def run_tree(self) -> None:
-        directory_count = self.scale_count(1000)
+        directory_count = self.scale_count(120)
         with multiprocessing.Pool(64) as pool:
             pool.map(fill_directory, [self.input_directory / "tree" / str(index // 32) / str(index)
                                       for index in range(directory_count)], chunksize=1)
@@ -141,6 +155,41 @@ class Jobs:
             file_count = self.time_program(command[0], *command, self.job_directory / "tree").count("file-")
             if file_count != directory_count * FILES_PER_DIRECTORY:
                 raise ValueError(f"{command[0]} found {file_count} files in {directory_count} directories")
+
+    def run_cdo(self) -> None:
+        names = [f"day-{day}.nc" for day in range(self.scale_count(480))]
+        values = [write_classic_file(self.input_directory / name, 1, row_count=45) for name in names]
+        self.time_program("cdo", "cdo", "-s", "cat", *(self.job_directory / name for name in [*names, "days.nc"]))
+        check_classic_file(self.input_directory / "days.nc", numpy.concatenate(values))
+
+    def run_zarr(self) -> None:
+        for mode, directory in (("write", self.input_directory), ("read", self.job_directory)):
+            self.time_program(f"zarr_{mode}", sys.executable, "-c", ZARR_SOURCE, mode, directory / "array.zarr",
+                              self.scale_count(4000))
+
+    def run_imports(self) -> None:
+        for name in IMPORTED_PACKAGES:
+            specification = importlib.util.find_spec(name)
+            assert specification is not None and specification.origin is not None, f"{name} is not installed"
+            shutil.copytree(Path(specification.origin).parent, self.input_directory / "packages" / name,
+                            ignore=shutil.ignore_patterns("tests"))
+        output = self.time_program("imports", "env", f"PYTHONPATH={self.job_directory}/packages", sys.executable,
+                                   "-B", "-c", "import xarray; print(xarray.__file__)")
+        if not output.startswith(str(self.job_directory)):
+            raise ValueError(f"xarray was imported from {output}")
+
+    def run_copies(self) -> None:
+        source, archive = self.program_directory / "source", self.program_directory / "source.tar"
+        for index in range(self.scale_count(80)):
+            fill_directory(source / str(index))
+        run_program("tar", "-C", self.program_directory, "-cf", archive, "source")
+        for arguments in (("init", "-q"), ("add", "."), ("commit", "-qm", "Add the files")):
+            run_program("git", "-C", source, "-c", "user.name=test", "-c", "user.email=test@example.com", *arguments)
+        self.time_program("tar", "tar", "-C", self.job_directory, "-xf", archive)
+        self.time_program("rsync", "rsync", "-a", "--exclude=.git", f"{source}/", self.job_directory / "copy")
+        self.time_program("git_clone", "git", "clone", "-q", f"file://{source}", self.job_directory / "clone")
+        for name in ("source", "copy", "clone"):
+            run_program("diff", "-r", "--exclude=.git", source, self.input_directory / name)
 
 
 def main() -> None:
@@ -153,8 +202,10 @@ def main() -> None:
     arguments = parser.parse_args()
     with (tempfile.TemporaryDirectory(dir=arguments.directory) as input_directory,
           tempfile.TemporaryDirectory() as program_directory):
-        job_directory = (arguments.other_mount or arguments.directory) / Path(input_directory).name
-        jobs = Jobs(Path(input_directory), job_directory, Path(program_directory), arguments.scale)
+        run_path = Path(Path(input_directory).name, RUN_PATH)
+        (arguments.directory / run_path).mkdir(parents=True)
+        jobs = Jobs(arguments.directory / run_path, (arguments.other_mount or arguments.directory) / run_path,
+                    Path(program_directory), arguments.scale)
         for name in arguments.jobs:
             getattr(jobs, f"run_{name}")()
     print(json.dumps({f"{name}_s": round(duration_s, 3) for name, duration_s in jobs.durations_s.items()}))
