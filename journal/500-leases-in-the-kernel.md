@@ -74,6 +74,5 @@ much of a run; a larger tree costs a lookup and a getattr for each file. The las
 - Safety assumes bounds on the preemption of a caller, and a host that is not suspended ([manual](../docs/leases.md#leases-in-the-kernel)).
 - On a fully preemptible kernel, a `stat` that is preempted between its check and its copy could return an access time with a marker, which is off by less than 1 ms. No test shows it.
 - A `mkdir` by a caller that the mount may not inspect can get ESTALE instead of EEXIST, while another client moves something to that name.
-- The first three creates in a directory, and each in a directory to which other clients add names, send a lookup that the default mode omits.
-- After an idle time of 400 ms a call costs one more round trip than without leases, and after 9 s two more.
+- Changes, and calls after an idle time, cost more requests than without leases, until [655](655-no-extra-requests-with-leases.md).
 - A busy mount renews on each shard of its paths four times a second, whatever its rate of calls.

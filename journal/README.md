@@ -183,6 +183,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [626](626-cached-inode.md) One record of the kernel's state of a file
 - [471](471-path-walks-in-the-mount.md) The mount follows the kernel's path walk
 - [500](500-leases-in-the-kernel.md) Leases in the kernel
+- [655](655-no-extra-requests-with-leases.md) No extra requests with leases
 - [490](490-displaced-permissions.md) The kernel gets new permissions before it checks them
 - [491](491-one-request-for-a-call.md) One request for a call
 

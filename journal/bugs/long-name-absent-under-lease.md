@@ -18,3 +18,5 @@ With leases, some calls cost more requests than without:
 | `unlink` of an uncached name | 1 | 2 |
 | `rename`; `rename` to the parent | 1; 1 | 2; 3 |
 | Requests for partition times in the test of a `stat` below a partitioned directory | 0 | 8 |
+
+[655](../655-no-extra-requests-with-leases.md) removes these.

@@ -41,3 +41,10 @@ The deferred refusal and the early validation stay. Without them, an ordinary `c
 
 A shard's EACCES now always leads to the unchecked lookup, whatever the mount has recorded: otherwise 2 of 300 seeds of `--mounts` gave ENOMEM without a fault.
 The kernel model fails a run if EIO or EACCES invalidates an entry. That check has no planted bug, because 1200 seeds did not find one that disabled the rule.
+
+**The true error.** "Cannot allocate memory" misled users. The mount now knows the inodes of its directories and of up to 8,192 recent regular files by name. If a lookup of one
+fails by an outage or a refusal, and a request is certain to follow, it confirms the kernel's entry and fails that request. A file's reply has placeholder attributes, which the
+kernel discards. A refusal of an assumed path stays ESTALE, so that the retry finds the error of the present path. ENOMEM remains for the other lookups.
+
+**The simulation accepted too many EINTR results:** any on a path that fails. It now also requires a concurrent call of the same mount in the same tree. Seed 320 of 400 then failed: the mount
+had stopped knowing a directory between the getattr of its parent and its lookup, probably by an eviction, and took that for another thread's first use. A refusal is now deferred in that case too.

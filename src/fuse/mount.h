@@ -19,7 +19,8 @@ struct MountOptions {
   // the old inode, with its inotify watches and mount points. Turn it on for compute nodes that use neither
   // (journal/261-parallel-creates.md).
   bool uses_directory_aliases = false;
-  bool uses_polling = true;  // See RequestSpinner.
+  bool uses_kernel_timeouts = true;  // Only with leases. See KernelLeases.
+  bool uses_polling = true;          // See RequestSpinner.
   // Passed to libfuse, such as "ro" and "allow_other".
   std::vector<std::string> fuse_options;
 };

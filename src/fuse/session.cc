@@ -138,7 +138,7 @@ FuseSession::~FuseSession() {
 
 Status FuseSession::mount(const MountOptions& options, Dispatcher& dispatcher, WatchdogProcess& watchdog) {
   dispatcher_ = &dispatcher;
-  if (options.client.uses_leases) {
+  if (options.client.uses_leases && options.uses_kernel_timeouts) {
     auto words = ExpiringValue::create(std::bit_cast<uint64_t>(LeaseWords()));
     if (!words) return add_context(words.error(), "a mount with leases needs Linux AIO");
     lease_words_ = std::move(*words);

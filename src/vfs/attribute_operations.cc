@@ -41,6 +41,16 @@ Task<std::optional<Attributes>> find_removed_directory(Request& request, bool is
   co_return attributes;
 }
 
+// For a request on a directory. True if its reply needs no current times and counts.
+Task<bool> is_permission_check(Request& request) {
+  MountContext& context = request.get_context();
+  // Without leases the WalkTracker answers the checks of the calls that return times.
+  if (!request.get_namespace().get_leases().is_enabled() || request.has_replied())
+    co_return !co_await context.inspector.may_return_times(request.get_thread_id());
+  co_return co_await context.permission_checks.is_permission_check(
+      request.get_thread_id(), context.directory_nodes.get_name(request.get_node_id()));
+}
+
 // Unlike NamespaceClient::get_inode(), it uses the leases of all users.
 Task<std::optional<Attributes>> find_leased_attributes(Request& request, InodeId inode_id) {
   MountContext& context = request.get_context();
@@ -53,8 +63,7 @@ Task<std::optional<Attributes>> find_leased_attributes(Request& request, InodeId
   const bool has_permissions = leases.find_permissions(inode_id) != nullptr;
   const Attributes* attributes = leases.find_attributes(inode_id);
   if (attributes == nullptr && has_permissions && !request.has_replied() &&
-      co_await context.permission_checks.is_permission_check(
-          request.get_thread_id(), context.directory_nodes.get_name(request.get_node_id()))) {
+      co_await is_permission_check(request)) {
     RIDGE_RECORD_BRANCH("getattr answered from leased permissions");
     attributes = leases.find_permissions(inode_id);
   }
@@ -70,8 +79,7 @@ Task<Result<Attributes>> fetch_saved_attributes(Request& request, InodeId inode_
   }
   const bool follows_lookup = special_inodes.has_recent_lookup(inode_id);
   Result<InodeReply> result = co_await request.get_namespace().get_inode(request.get_credentials(), inode_id);
-  if (result && result->attributes.partition_count > 0 &&
-      co_await request.get_inspector().may_return_times(request.get_thread_id())) {
+  if (result && result->attributes.partition_count > 0 && !co_await is_permission_check(request)) {
     const Status status = co_await merge_partition_times(request.get_client().get_shard_caller(),
                                                          request.get_credentials(), result->attributes);
     if (!status.has_error_code(ErrorCode::kNotFound)) RIDGE_CO_TRY(status);

@@ -31,6 +31,13 @@ std::optional<NodeId> DirectoryNodes::find_node(const NodeLink& link) const {
   return has_link(entry) && !has_link(std::next(entry)) ? std::optional(entry->second) : std::nullopt;
 }
 
+std::optional<NodeId> DirectoryNodes::find_any_node(InodeId inode_id) const {
+  if (inode_id == kRootInode) return kRootNodeId;
+  const auto entry = ids_by_inode_and_parent_.lower_bound({inode_id, 0});
+  if (entry == ids_by_inode_and_parent_.end() || entry->first.first != inode_id) return std::nullopt;
+  return entry->second;
+}
+
 std::optional<std::string> DirectoryNodes::find_path(NodeId node_id) const {
   std::string path;
   while (node_id != kRootNodeId) {

@@ -54,6 +54,8 @@ class DirectoryNodes {
 
   // Returns nullopt unless exactly one node has `link`, so that a reply with it moves and replaces no entry.
   std::optional<NodeId> find_node(const NodeLink& link) const;
+  // Returns one of the directory's nodes.
+  std::optional<NodeId> find_any_node(InodeId inode_id) const;
   // Returns the path from the root, which begins with ".", or nullopt if find_node() fails on it.
   std::optional<std::string> find_path(NodeId node_id) const;
   // Returns the parent first. It omits the root, and ends at a node whose parent is unknown.

@@ -15,8 +15,8 @@ constexpr Duration kExpiryInterval = 10ms;
 }  // namespace
 
 KernelLeases::KernelLeases(NamespaceClient& names, KernelCache& kernel_cache, CallerInspector& inspector,
-                           const DirectoryNodes& nodes)
-    : names_(names), kernel_cache_(kernel_cache), nodes_(nodes), kernel_names_(inspector) {
+                           const DirectoryNodes& nodes, WalkTracker& walks)
+    : names_(names), kernel_cache_(kernel_cache), nodes_(nodes), walks_(walks), kernel_names_(inspector) {
   if (leases_.is_enabled()) leases_.set_kernel_cache_handler(this);
 }
 
@@ -28,7 +28,7 @@ KernelLeases::~KernelLeases() {
 
 // Aliases need the requests of each path walk.
 bool KernelLeases::may_lease(ShardId shard_id) {
-  return leases_.is_enabled() && !nodes_.uses_aliases() &&
+  return leases_.is_enabled() && uses_timeouts_ && !nodes_.uses_aliases() &&
          kLeaseGracePeriodCount * leases_.get_validity_period(shard_id) >= kMinLeaseGraceTime;
 }
 
@@ -69,7 +69,8 @@ bool KernelLeases::lease_name(pid_t thread_id, NodeId node_id, const Credentials
         !may_lease(get_shard_id(attributes->inode_id)))
       return false;
   }
-  return kernel_names_.add_name({thread_id, check_time}, {node_id, link.name}, link.directory_id, attributes);
+  return walks_.try_stop_following() &&
+         kernel_names_.add_name({thread_id, check_time}, {node_id, link.name}, link.directory_id, attributes);
 }
 
 std::optional<TimePoint> KernelLeases::lease_attributes(NodeId node_id, const Attributes& attributes) {
@@ -80,7 +81,8 @@ std::optional<TimePoint> KernelLeases::lease_attributes(NodeId node_id, const At
   if (!may_lease(get_shard_id(inode_id)) || replies_.size() == kMaxReplyCount) return std::nullopt;
   const Attributes* leased = leases_.find_attributes(inode_id);
   if (leased == nullptr || *leased != attributes ||
-      (is_directory && (now < suspension_end_time_ || kernel_names_.has_outdated_names(inode_id))))
+      (is_directory && (now < suspension_end_time_ || kernel_names_.has_outdated_names(inode_id))) ||
+      !walks_.try_stop_following())
     return std::nullopt;
   LeasedInode& inode = inodes_.try_emplace(inode_id, LeasedInode{node_id, now, is_directory}).first->second;
   if (inode.node_id != node_id) return std::nullopt;
@@ -108,7 +110,10 @@ void KernelLeases::revoke_attributes(std::span<const InodeId> inode_ids) {
     const auto entry = inodes_.extract(inode_id);
     if (!entry) continue;
     kernel_cache_.revoke_attributes(entry.mapped().node_id, entry.mapped().reply_time + kMinLeaseGraceTime);
-    if (!entry.mapped().is_directory) continue;
+    if (!entry.mapped().is_directory) {
+      file_end_times_[to_integer(inode_id) % file_end_times_.size()] = get_time();
+      continue;
+    }
     if (directory_end_times_.size() == kMaxDirectoryCount) {
       directory_end_times_.clear();
       other_directory_end_time_ = get_time();
@@ -121,6 +126,10 @@ bool KernelLeases::may_have_cached_directory(InodeId directory_id, TimePoint tim
   const auto entry = directory_end_times_.find(directory_id);
   return inodes_.contains(directory_id) ||
          time <= (entry == directory_end_times_.end() ? other_directory_end_time_ : entry->second);
+}
+
+bool KernelLeases::may_have_cached_file(InodeId inode_id, TimePoint time) const {
+  return inodes_.contains(inode_id) || time <= file_end_times_[to_integer(inode_id) % file_end_times_.size()];
 }
 
 void KernelLeases::handle_recall(LeaseKey key) {

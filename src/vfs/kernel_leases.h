@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <deque>
 
 #include "client/namespace/namespace_client.h"
 #include "vfs/kernel_cache.h"
 #include "vfs/kernel_names.h"
+#include "vfs/walk_tracker.h"
 
 namespace ridge {
 
@@ -17,10 +19,14 @@ namespace ridge {
 class KernelLeases final : private KernelCacheHandler {
  public:
   KernelLeases(NamespaceClient& names, KernelCache& kernel_cache, CallerInspector& inspector,
-               const DirectoryNodes& nodes);
+               const DirectoryNodes& nodes, WalkTracker& walks);
   ~KernelLeases() override;
 
   KernelNames& get_names() { return kernel_names_; }
+  // The client's leases still answer requests. Call it before the first one.
+  void disable_timeouts() { uses_timeouts_ = false; }
+  // False if the kernel sends each request of a path walk.
+  bool has_timeouts() const { return !inodes_.empty() || !kernel_names_.is_empty(); }
 
   // Returns the reply to a lookup if leases cover it. A directory's times and counts may be outdated.
   std::optional<Result<InodeReply>> find_entry(const Credentials& credentials, const Link& link);
@@ -40,6 +46,8 @@ class KernelLeases final : private KernelCacheHandler {
 
   // False if each permission check of the directory has sent a getattr since `time`.
   bool may_have_cached_directory(InodeId directory_id, TimePoint time) const;
+  // The same for an inode of another type.
+  bool may_have_cached_file(InodeId inode_id, TimePoint time) const;
   // Makes each permission check of a directory send a getattr for the next seconds.
   void suspend_directory_caching();
 
@@ -66,12 +74,15 @@ class KernelLeases final : private KernelCacheHandler {
   LeaseCache& leases_ = names_.get_leases();
   KernelCache& kernel_cache_;
   const DirectoryNodes& nodes_;
+  WalkTracker& walks_;
+  bool uses_timeouts_ = true;
   KernelNames kernel_names_;
   absl::flat_hash_map<InodeId, LeasedInode> inodes_;
   std::deque<std::pair<TimePoint, InodeId>> replies_;  // In the order of their times.
   // Until when the kernel may have used the attributes of these directories, and those of any other.
   absl::flat_hash_map<InodeId, TimePoint> directory_end_times_;
   TimePoint other_directory_end_time_ = TimePoint::min();
+  std::array<TimePoint, 1024> file_end_times_{};  // The same for files, by their id modulo the size.
   TimePoint suspension_end_time_ = TimePoint::min();
   TaskGroup expiry_;
 };

@@ -116,6 +116,10 @@ KernelNames::DirectoryIds KernelNames::handle_recall(LeaseKey key) {
       }
     }
   }
+  // The shard grants this lease again at once, and each of its recalls would make the parent wait.
+  if (key.kind == LeaseKind::kPermissions) {
+    for (const InodeId directory_id : directory_ids) own_change_times_.insert(directory_id, get_time());
+  }
   return directory_ids;
 }
 
@@ -168,6 +172,11 @@ void KernelNames::apply_updates(pid_t thread_id) {
 bool KernelNames::is_outdated(const Batch& batch, const Directory& directory) {
   return directory.is_recalled || directory.outdated_count > 0 ||
          get_time() > batch.start_time + kMaxBatchAge;
+}
+
+bool KernelNames::has_names(InodeId directory_id) const {
+  return std::ranges::any_of(batches_,
+                             [&](const Batch& batch) { return batch.directories.contains(directory_id); });
 }
 
 bool KernelNames::has_outdated_names(InodeId directory_id) const {

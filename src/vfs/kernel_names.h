@@ -45,6 +45,8 @@ class KernelNames {
   void expect_update(pid_t thread_id, NodeId node_id, const Link& link);
   void cancel_updates(pid_t thread_id) { updates_.erase(thread_id); }
 
+  bool is_empty() const { return batches_.empty(); }
+  bool has_names(InodeId directory_id) const;
   bool has_outdated_names(InodeId directory_id) const;
   Task<> wait_for_outdated_names(InodeId directory_id);
   // Returns once all earlier replies have expired.

@@ -112,6 +112,11 @@ struct PrivateMountState {
 
 // The state of a mount.
 struct MountContext {
+  void enable_deferred_creates() {
+    defers_creates = true;
+    if (client.get_namespace().get_leases().is_enabled()) walks.disable();
+  }
+
   Client& client;
   KernelChannel& channel;
   KernelCache& kernel_cache;
@@ -124,9 +129,9 @@ struct MountContext {
   PrivateMountState private_mount;
   DirectoryNodes directory_nodes;
   DirectoryRefresher directory_refresher{directory_nodes, monitored_cache, inspector};
-  WalkTracker walks{client, inspector, directory_nodes};
+  WalkTracker walks{client, inspector, directory_nodes, kernel_leases};
   OwnerWatcher owners{client, inspector, refresher, directory_nodes, directory_refresher, walks};
-  KernelLeases kernel_leases{client.get_namespace(), kernel_cache, inspector, directory_nodes};
+  KernelLeases kernel_leases{client.get_namespace(), kernel_cache, inspector, directory_nodes, walks};
   PermissionCheckDetector permission_checks{inspector};
   PathRenewer path_renewer{client.get_namespace(), inspector};
   DirectoryPlacer directory_placer{inspector};

@@ -40,6 +40,33 @@ void reply_with_cached_directory(Request& request, const Attributes& attributes,
   send_directory(request, attributes, node_id);
 }
 
+// The kernel discards the attributes, unless it has no such inode.
+void reply_with_placeholder(Request& request, InodeId file_id) {
+  Attributes attributes = request.get_context().page_cache.prepare_placeholder_reply(file_id);
+  // The kernel refuses to remove a name whose owner is not mapped in the mount's user namespace.
+  attributes.user_id = request.get_user_id();
+  attributes.group_id = request.get_group_id();
+  request.reply(&KernelChannel::send_entry, {attributes});
+}
+
+// Confirms the kernel's entry if the call's next request can get the error of its lookup, which could only be
+// reported as ENOMEM. Returns false if it has not replied.
+bool reply_before_failure(Request& request, std::string_view name, Error error, bool is_path_refused) {
+  const bool is_denied = error.code == ErrorCode::kPermissionDenied;
+  if (request.has_replied() || (!is_denied && !is_shard_outage(error.code))) return false;
+  // The path may lead to another directory than the one that denies the caller.
+  if (is_denied && is_path_refused) error.code = ErrorCode::kStalePath;
+  const std::optional<Attributes> entry = request.get_context().walks.defer_failure(
+      {request.get_thread_id(), request.get_node_id()}, name, std::move(error));
+  if (!entry) return false;
+  if (entry->type == FileType::kDirectory) {
+    reply_with_cached_directory(request, *entry, name);
+  } else {
+    reply_with_placeholder(request, entry->inode_id);
+  }
+  return true;
+}
+
 // Asks the kernel to move its node of a directory that another client moved, for the working directories
 // below it, if the caller would recover from a failure. Returns false if it has not replied.
 Task<bool> reply_with_moved_directory(Request& request, const Attributes& attributes, std::string_view name) {
@@ -80,7 +107,8 @@ Task<Status> reply_with_entry(Request& request, const Link& link, Result<InodeRe
   context.page_cache.get_forced_sizes().record_thread_request(attributes.inode_id, request.get_thread_id());
   co_await context.page_cache.prepare_attribute_reply(attributes);
   context.refresher.record_reported_size(attributes);
-  if (!request.has_replied()) context.walks.record_file(request.get_thread_id(), attributes);
+  if (!request.has_replied())
+    context.walks.record_file(request.get_thread_id(), {request.get_node_id(), link.name}, attributes);
   if (request.reply_with_entry({attributes}) && attributes.type != FileType::kRegular)
     context.special_inodes.add_reference(attributes, std::move(owner_watch));
   co_return {};
@@ -114,6 +142,10 @@ Task<Result<InodeReply>> resolve_refused_path(const Request& request, const Link
   Result<InodeReply> entry = co_await look_up_prechecked(request, link);
   if (entry.has_error_code(ErrorCode::kNotFound)) co_return refusal;
   if (!entry || is_reachable) co_return entry;
+  // The kernel may only have evicted the directory since the getattr of its parent.
+  if (!request.has_replied() &&
+      request.get_context().walks.is_request_certain(request.get_thread_id(), entry->attributes.type))
+    co_return refusal;
   co_return Error{ErrorCode::kInterrupted, "another client has changed the path during the lookup"};
 }
 
@@ -260,6 +292,14 @@ Task<Status> handle_lookup(Request& request, Link link) {
   if (request.has_replied()) co_return {};
   if (context.directory_refresher.is_helper_thread(request.get_thread_id()))
     co_return reply_with_recorded_directory(request, link.name);
+  if (!context.walks.is_followed(request.get_thread_id())) {
+    const auto read_credentials = [&request] {
+      return request.has_replied() ? std::nullopt : std::optional(request.get_credentials());
+    };
+    co_await context.walks.resume_walk({request.get_thread_id(), request.get_node_id()}, link,
+                                       read_credentials);
+    if (request.has_replied()) co_return {};
+  }
   if (context.directory_nodes.may_have_entry({request.get_node_id(), link.name}))
     request.mark_as_revalidation();
   context.lookup_opens.remove_open(request.get_thread_id());
@@ -272,11 +312,7 @@ Task<Status> handle_lookup(Request& request, Link link) {
   if (plan.file_id) {
     context.directory_nodes.remove_link({request.get_node_id(), link.name});
     context.link_counts.forget_name(link);
-    Attributes attributes = context.page_cache.prepare_placeholder_reply(*plan.file_id);
-    // The kernel refuses to remove a name whose owner is not mapped in the mount's user namespace.
-    attributes.user_id = request.get_user_id();
-    attributes.group_id = request.get_group_id();
-    request.reply(&KernelChannel::send_entry, {attributes});
+    reply_with_placeholder(request, *plan.file_id);
     co_return {};
   }
   if (plan.directory) {
@@ -289,26 +325,36 @@ Task<Status> handle_lookup(Request& request, Link link) {
   const Credentials credentials = request.get_credentials();
   const auto leased_names = context.rename_races.get_leased_names();
   Result<InodeReply> reply;
-  auto leased_reply = context.kernel_leases.find_entry(credentials, link);
+  auto leased_reply =
+      plan.may_use_leases ? context.kernel_leases.find_entry(credentials, link) : std::nullopt;
   if (leased_reply) {
     reply = std::move(*leased_reply);
     if (reply)
       co_await context.prefetcher.prefetch_next_entries({credentials, is_reading_files(request)}, link);
-  } else if (const std::optional<OpenCall> call = co_await find_opening_call(request, plan.call)) {
+  } else if (const std::optional<OpenCall> call = co_await find_opening_call(
+                 request, plan.call,
+                 plan.may_use_leases && context.prefetcher.expects_lease(link.directory_id))) {
     reply = co_await look_up_for_open(request, link, *call, plan.is_last_name);
-  } else {
+  } else if (plan.may_use_leases) {
     reply = co_await context.prefetcher.lookup_entry({credentials, is_reading_files(request)}, link);
+  } else {
+    reply = co_await request.get_namespace().lookup_entry(credentials, link.directory_id, link.name);
   }
   // The kernel checks permissions with the attributes of any reply, so they must be current.
   if (reply && reply->is_remote) {
     const InodeId inode_id = reply->attributes.inode_id;
-    if (const Attributes* directory = context.kernel_leases.find_permissions(inode_id)) {
+    if (const Attributes* directory =
+            plan.may_use_leases ? context.kernel_leases.find_permissions(inode_id) : nullptr) {
       reply = InodeReply{.attributes = *directory};
     } else {
       reply = co_await request.get_namespace().get_inode(credentials, inode_id);
     }
   }
+  const bool is_path_refused = reply.has_error_code(ErrorCode::kStalePath);
   reply = co_await finish_lookup(request, link, std::move(reply));
+  if (!reply && plan.call != nullptr &&
+      reply_before_failure(request, link.name, reply.error(), is_path_refused))
+    co_return {};
   RIDGE_CO_TRY(
       co_await context.rename_races.check_lookup(request.get_thread_id(), link, reply, leased_names));
   if (reply && reply->attributes.type == FileType::kDirectory &&
@@ -323,7 +369,7 @@ Task<Status> handle_lookup(Request& request, Link link) {
 Task<Status> handle_readlink(Request& request, InodeId inode_id) {
   request.mark_as_repeatable();
   if (!request.has_replied())
-    RIDGE_CO_TRY(co_await request.get_context().walks.take_refusal(request.get_thread_id()));
+    RIDGE_CO_TRY(co_await request.get_context().walks.handle_readlink(request.get_thread_id()));
   if (request.get_namespace().get_leases().is_enabled())
     request.get_context().permission_checks.record_readlink(request.get_thread_id());
   if (const std::string* target = request.get_context().symlink_targets.find(inode_id)) {
@@ -425,6 +471,8 @@ Task<Status> handle_rename(Request& request, Link source, Link destination, Node
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x} are not supported", flags);
   }
+  const std::optional<InodeId> file_id =
+      request.get_context().walks.find_file_id({request.get_node_id(), source.name});
   request.begin_name_change(source);
   request.begin_name_change(destination, new_parent_id);
   auto change =
@@ -442,6 +490,7 @@ Task<Status> handle_rename(Request& request, Link source, Link destination, Node
   if (request.reply(&KernelChannel::send_status, 0)) {
     request.get_context().directory_nodes.record_rename({request.get_node_id(), source.name},
                                                         {new_parent_id, destination.name});
+    if (file_id) request.get_context().walks.record_file_id({new_parent_id, destination.name}, *file_id);
   }
   co_return {};
 }

@@ -266,7 +266,8 @@ Task<Result<OpenFile>> return_file(OpenFile file) { co_return file; }
 
 }  // namespace
 
-Task<std::optional<OpenCall>> find_opening_call(Request& request, const PathCall* known_call) {
+Task<std::optional<OpenCall>> find_opening_call(Request& request, const PathCall* known_call,
+                                                bool expects_lease) {
   std::optional<OpenCall> call;
   if (known_call == nullptr) {
     call = co_await request.get_inspector().inspect_open_call(request.get_thread_id());
@@ -275,9 +276,7 @@ Task<std::optional<OpenCall>> find_opening_call(Request& request, const PathCall
   }
   const bool may_open_file =
       call && (call->flags & (O_PATH | O_DIRECTORY | O_EXCL)) == 0 && (call->flags & O_ACCMODE) != O_ACCMODE;
-  // A leased file is opened for reading without a request.
-  if (call && (call->flags & O_ACCMODE) == O_RDONLY && request.get_namespace().get_leases().is_enabled())
-    co_return std::nullopt;
+  if (call && (call->flags & O_ACCMODE) == O_RDONLY && expects_lease) co_return std::nullopt;
   co_return may_open_file ? call : std::nullopt;
 }
 

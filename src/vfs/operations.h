@@ -13,8 +13,9 @@ Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope,
                               Attributes attributes, uint64_t requested_size = 0);
 
 // Returns the caller's open(2), if a lookup that finds a regular file should also open it. `known_call` may
-// be null.
-Task<std::optional<OpenCall>> find_opening_call(Request& request, const PathCall* known_call);
+// be null. A file that gets a lease is opened for reading without a request.
+Task<std::optional<OpenCall>> find_opening_call(Request& request, const PathCall* known_call,
+                                                bool expects_lease);
 // NamespaceClient::lookup_entry() for such a `call`. `is_last_name` is that of WalkTracker::LookupPlan.
 Task<Result<InodeReply>> look_up_for_open(Request& request, Link link, OpenCall call, bool is_last_name);
 // For a getattr. Returns the attributes with which the caller's present open(2) has opened the file.

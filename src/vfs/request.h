@@ -66,6 +66,7 @@ class Request final : private InterruptHandler {
   // For a request that adds, replaces or removes `link` in the directory with `node_id`.
   void begin_name_change(const Link& link, std::optional<NodeId> node_id = std::nullopt) const {
     context_.kernel_leases.get_names().expect_update(thread_id_, node_id.value_or(node_id_), link);
+    context_.walks.record_name_change(thread_id_, {node_id.value_or(node_id_), link.name});
   }
   // Replies to a read. If `may_suspend`, the copy into the caller's memory may run on another thread.
   Task<> reply_with_data(ByteChain data, bool may_suspend);

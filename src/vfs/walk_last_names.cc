@@ -121,14 +121,36 @@ void WalkTracker::record_created_file(pid_t thread_id, InodeId inode_id) {
                        walk.call.program_counter))
     state->create_count = 0;
   state->create_count = std::min(state->create_count + 1, kMaxCreateCount);
-  created_files_.insert({walk.node_id, walk.get_name()}, inode_id);
+  const NodeLink link{walk.node_id, walk.get_name()};
+  created_files_.insert(link, inode_id);
+  record_file_id(link, inode_id);
 }
 
 void WalkTracker::record_unlinked_file(pid_t thread_id) {
   if (ThreadState* state = find_state(thread_id)) state->has_unlinked_file = true;
 }
 
-void WalkTracker::record_file(pid_t thread_id, const Attributes& attributes) {
+void WalkTracker::record_name_change(pid_t thread_id, const NodeLink& link) {
+  file_ids_.erase(absl::HashOf(link));
+  ThreadState* state = find_state(thread_id);
+  if (state == nullptr || is_followed(thread_id)) return;
+  // The create of a name that the kernel has cached as absent has no lookup, so the walk is an earlier
+  // call's.
+  if (!is_last_name(state->walk, link)) state->walk.stage = Stage::kUnknown;
+  state->checks = {};
+}
+
+std::optional<InodeId> WalkTracker::find_file_id(const NodeLink& link) const {
+  const InodeId* inode_id = file_ids_.find(absl::HashOf(link));
+  return inode_id == nullptr ? std::nullopt : std::optional(*inode_id);
+}
+
+void WalkTracker::record_file(pid_t thread_id, const NodeLink& link, const Attributes& attributes) {
+  if (attributes.type == FileType::kRegular) {
+    record_file_id(link, attributes.inode_id);
+  } else {
+    file_ids_.erase(absl::HashOf(link));
+  }
   if (ThreadState* state = find_state(thread_id))
     expect_getattr(state->walk, to_integer(attributes.inode_id), attributes);
 }

@@ -113,17 +113,45 @@ bool WalkTracker::defer_refusal(Thread thread, std::string_view name, const Attr
   return true;
 }
 
+std::optional<Attributes> WalkTracker::defer_failure(Thread thread, std::string_view name, Error error) {
+  Walk& walk = get_state(thread.id).walk;
+  if (!is_followed(thread.id) || thread.node_id != walk.node_id || name != walk.get_name())
+    return std::nullopt;
+  const NodeLink link{thread.node_id, name};
+  std::optional<Attributes> entry;
+  if (const std::optional<NodeId> node_id = nodes_.find_node(link)) {
+    if (const Attributes* directory = nodes_.find_attributes(*node_id);
+        directory != nullptr && !nodes_.find_pending_change(*node_id))
+      entry = *directory;
+  } else if (const std::optional<InodeId> file_id = find_file_id(link)) {
+    entry = {.inode_id = *file_id, .type = FileType::kRegular};
+  }
+  if (!entry || !is_request_certain(walk, entry->type)) return std::nullopt;
+  RIDGE_RECORD_BRANCH("failure of a lookup deferred");
+  walk.stage = Stage::kUnknown;
+  walk.has_deferred_refusal = true;
+  walk.deferred_error = std::move(error);
+  return entry;
+}
+
 // A signal or a security module can end a call before its next request.
 Task<Status> WalkTracker::refuse_same_call(pid_t thread_id) {
   const uint64_t register_hash = get_state(thread_id).walk.call.register_hash;
   if (co_await inspector_.read_register_hash(thread_id) != register_hash) co_return {};
-  co_return refuse_walk(get_state(thread_id).walk);
+  Walk& walk = get_state(thread_id).walk;
+  co_return std::exchange(walk.deferred_error, std::nullopt).value_or(refuse_walk(walk));
 }
 
 Task<Status> WalkTracker::take_refusal(pid_t thread_id) {
   ThreadState* state = find_state(thread_id);
   if (state == nullptr || !std::exchange(state->walk.has_deferred_refusal, false)) co_return {};
   co_return co_await refuse_same_call(thread_id);
+}
+
+Task<Status> WalkTracker::handle_readlink(pid_t thread_id) {
+  // With leases the kernel can follow a link without its lookup.
+  if (!is_followed(thread_id)) get_state(thread_id).next_exclusion = Exclusion::kSymlink;
+  return take_refusal(thread_id);
 }
 
 Task<Status> WalkTracker::check_fetched_acl(pid_t thread_id, Attributes attributes) {

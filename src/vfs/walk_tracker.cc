@@ -164,7 +164,16 @@ WalkTracker::GetattrResult WalkTracker::continue_call(ThreadState& state, NodeId
 
 Task<WalkTracker::GetattrResult> WalkTracker::handle_getattr(Thread thread, InodeId inode_id,
                                                              CredentialsReader read_credentials) {
-  if (client_.get_namespace().get_leases().is_enabled()) co_return std::optional<Attributes>();
+  if (is_disabled_) co_return std::optional<Attributes>();
+  if (!is_followed(thread.id)) {
+    if (std::optional<Attributes> attributes = co_await repeat_unleased_attributes(thread, inode_id))
+      co_return attributes;
+    if (is_busy()) {
+      co_await count_directory_check(thread, inode_id);
+      co_return std::optional<Attributes>();
+    }
+    if (ThreadState* state = find_state(thread.id)) state->walk.stage = Stage::kUnknown;
+  }
   RIDGE_CO_TRY(co_await take_refusal(thread.id));
   RIDGE_CO_ASSIGN(std::optional<Attributes> attributes,
                   co_await follow_getattr(thread, inode_id, read_credentials));
@@ -184,6 +193,7 @@ Task<WalkTracker::GetattrResult> WalkTracker::follow_getattr(Thread thread, Inod
       const uint64_t register_hash = state->walk.call.register_hash;
       const bool is_same_call = co_await inspector_.read_register_hash(thread.id) == register_hash;
       state = &get_state(thread.id);
+      if (!is_followed(thread.id)) co_return std::optional<Attributes>();
       if (is_same_call && is_getattr_expected(state->walk, thread.node_id))
         co_return continue_call(*state, thread.node_id, inode_id);
       if (!is_same_call) state->walk.source.reset();
@@ -205,7 +215,10 @@ Task<WalkTracker::GetattrResult> WalkTracker::begin_call(Thread thread, InodeId 
   ThreadState& state = get_state(thread.id);
   evaluate_create(state);
   state.walk = {};
-  if (is_excluded(state, *call) || !can_follow(*call)) co_return std::optional<Attributes>();
+  state.checks = {};
+  state.is_followed = try_follow_call();
+  if (!state.is_followed || is_excluded(state, *call) || !can_follow(*call))
+    co_return std::optional<Attributes>();
   state.walk.call = std::move(*call);
   state.walk.credentials = std::move(*credentials);
   co_return begin_path(state.walk, thread.node_id, inode_id);
@@ -222,7 +235,7 @@ std::optional<Attributes> WalkTracker::find_next_directory(const Walk& walk, con
 
 WalkTracker::LookupPlan WalkTracker::begin_lookup(Thread thread, const Link& link) {
   ThreadState* state = find_state(thread.id);
-  if (state == nullptr) return {};
+  if (state == nullptr) return {.may_use_leases = true};
   Walk& walk = state->walk;
   walk.has_deferred_refusal = false;
   walk.has_missed_validation = needs_early_validation(walk);
@@ -253,6 +266,7 @@ WalkTracker::LookupPlan WalkTracker::begin_lookup(Thread thread, const Link& lin
   if (walk.stage != Stage::kUnknown) plan.call = &walk.call;
   if (walk.needs_validation && !plan.directory && !plan.file_id && !plan.is_absent)
     plan.assumed_path = walk.steps;
+  plan.may_use_leases = plan.assumed_path.empty() && (plan.call == nullptr || !state->is_followed);
   return plan;
 }
 
@@ -264,7 +278,7 @@ void WalkTracker::finish_lookup(Thread thread, std::string_view name, Result<Ino
   const bool may_seem_absent =
       reply.has_error_code(ErrorCode::kNotFound) || reply.has_error_code(ErrorCode::kStalePath);
   if (reply || (may_seem_absent && !is_known_read)) nodes_.record_name(link);
-  if (client_.get_namespace().get_leases().is_enabled()) return;
+  if (is_disabled_) return;
   created_files_.erase(link);
   // The kernel then walks the link's target, which is not in the call.
   if (reply && reply->attributes.type == FileType::kSymlink) {
@@ -274,7 +288,8 @@ void WalkTracker::finish_lookup(Thread thread, std::string_view name, Result<Ino
   if (state == nullptr) return;
   Walk& walk = state->walk;
   // After another error of a revalidation, the kernel looks the name up again in the same directory.
-  if (reply || reply.has_error_code(ErrorCode::kNotFound))
+  if (reply || reply.has_error_code(ErrorCode::kNotFound) || is_shard_outage(reply.error().code) ||
+      reply.has_error_code(ErrorCode::kPermissionDenied))
     walk.needs_validation = walk.must_be_repeated = false;
   if (!reply && is_shard_outage(reply.error().code))
     client_.get_namespace().get_directories().erase_path(walk.steps);

@@ -13,6 +13,8 @@
 
 namespace ridge {
 
+class KernelLeases;
+
 // Follows the kernel's requests for each thread's PathCall, and answers all but one of them from memory
 // (journal/471-path-walks-in-the-mount.md, journal/491-one-request-for-a-call.md).
 //
@@ -20,7 +22,7 @@ namespace ridge {
 // the next name. The first request that goes to a shard carries the directories before it. That is the lookup
 // of the last name, or the change that follows it. If a directory is outdated, the kernel gets ESTALE and
 // repeats the call, which then uses no memory. The lookup of a name that the kernel has cached must not get
-// that error (journal/bugs/refused-path-invalidated-entries.md).
+// that error (journal/bugs/refused-path-invalidated-entries.md). With leases, see walk_leases.cc.
 class WalkTracker {
  public:
   // The sender of a request.
@@ -38,6 +40,7 @@ class WalkTracker {
     std::vector<PathStep> assumed_path;  // For the shard.
     const PathCall* call = nullptr;      // If it is known. It is valid until the next suspension.
     bool is_last_name = false;           // The name is the last component, and no slash follows it.
+    bool may_use_leases = false;
   };
 
   // What the replies to a call's earlier requests have assumed.
@@ -51,8 +54,12 @@ class WalkTracker {
   // Nullopt if a shard has to be asked.
   using GetattrResult = Result<std::optional<Attributes>>;
 
-  WalkTracker(Client& client, CallerInspector& inspector, DirectoryNodes& nodes)
-      : client_(client), inspector_(inspector), nodes_(nodes) {}
+  WalkTracker(Client& client, CallerInspector& inspector, DirectoryNodes& nodes, KernelLeases& kernel_leases)
+      : client_(client), inspector_(inspector), nodes_(nodes), kernel_leases_(kernel_leases) {}
+
+  // For deferred creates, which carry no path and need the leases that failed lookups lead to. The mount must
+  // have leases.
+  void disable() { is_disabled_ = true; }
 
   // The functions with a thread are only for one that still waits for the reply.
 
@@ -60,6 +67,12 @@ class WalkTracker {
   // or follows the lookup of the same call. Returns kStalePath if the kernel must not check a directory,
   // because it has reached it from memory.
   Task<GetattrResult> handle_getattr(Thread thread, InodeId inode_id, CredentialsReader read_credentials);
+  // False if the kernel may have omitted requests of the thread's call. Then call resume_walk() before
+  // begin_lookup(). Its credentials must have the capabilities.
+  bool is_followed(pid_t thread_id);
+  Task<> resume_walk(Thread thread, Link link, CredentialsReader read_credentials);
+  // Call it right before a reply with a timeout. Returns false if the reply must have none.
+  bool try_stop_following();
   // Call it for each lookup, and finish_lookup() with the result of a shard, which it may replace.
   LookupPlan begin_lookup(Thread thread, const Link& link);
   void finish_lookup(Thread thread, std::string_view name, Result<InodeReply>& reply);
@@ -67,18 +80,32 @@ class WalkTracker {
   // finish_lookup() with kStalePath, call this with the present inode of the name. If it returns true, reply
   // with that inode. The call's next request then gets the error.
   bool defer_refusal(Thread thread, std::string_view name, const Attributes& attributes);
+  // For a lookup with a LookupPlan::call that has failed for a reason other than its name. Returns the inode
+  // of the kernel's entry if the call's next request can get `error` instead. Only its id and type are valid.
+  std::optional<Attributes> defer_failure(Thread thread, std::string_view name, Error error);
   // True if another thread may have given the kernel an entry of the name since the getattr of its directory,
   // so that the present lookup has neither a validated path nor a request that could take its refusal.
   bool has_missed_validation(pid_t thread_id) { return get_state(thread_id).walk.has_missed_validation; }
+  // True if defer_refusal() has a request for the error after the present lookup has returned `type`.
+  bool is_request_certain(pid_t thread_id, FileType type) {
+    return is_request_certain(get_state(thread_id).walk, type);
+  }
   // Call it for each readlink. Returns the deferred error.
-  Task<Status> take_refusal(pid_t thread_id);
+  Task<Status> handle_readlink(pid_t thread_id);
   // Call it with the attributes that a shard has returned for an ACL. Returns kStalePath if the kernel must
   // not check that ACL, because it has reached the directory from memory.
   Task<Status> check_fetched_acl(pid_t thread_id, Attributes attributes);
   // Call it before each reply that names a directory as `node_id`.
   void enter_directory(pid_t thread_id, NodeId node_id, const Attributes& attributes);
   // Call it with the attributes in the reply to the lookup of anything else.
-  void record_file(pid_t thread_id, const Attributes& attributes);
+  void record_file(pid_t thread_id, const NodeLink& link, const Attributes& attributes);
+  // Call it for each request that adds, replaces or removes `link`, before begin_change().
+  void record_name_change(pid_t thread_id, const NodeLink& link);
+  // For the regular file that the kernel has as `link`. It forgets old names.
+  std::optional<InodeId> find_file_id(const NodeLink& link) const;
+  void record_file_id(const NodeLink& link, InodeId inode_id) {
+    file_ids_.insert(absl::HashOf(link), inode_id);
+  }
   // Call it for each request that changes a name. The shard has to confirm the result.
   Assumptions begin_change(pid_t thread_id);
   // Call it when the open that has created a file succeeds.
@@ -134,6 +161,7 @@ class WalkTracker {
     std::vector<PathStep> steps;
     bool needs_validation = false;  // A reply came from memory, and no shard has confirmed `steps` since.
     bool has_deferred_refusal = false;
+    std::optional<Error> deferred_error;  // It replaces that refusal.
     bool has_missed_validation = false;
     std::vector<PathStep> validated_steps;  // By validate_steps().
 
@@ -149,8 +177,20 @@ class WalkTracker {
     Attributes found_attributes;
   };
 
+  // The getattr requests of one call for one directory since the thread's last lookup.
+  struct DirectoryChecks {
+    NodeId node_id = 0;
+    Permissions permissions;
+    TimePoint start_time;
+    uint64_t register_hash = 0;
+    uint32_t count = 0;
+  };
+
   struct ThreadState {
     Walk walk;
+    // These two are only for a mount with leases.
+    bool is_followed = false;  // The kernel has had no timeout since `walk` began.
+    DirectoryChecks checks;
     NodeId untracked_node_id = 0;  // A lookup has just returned it, so its getattr begins no call.
 
     // The next inspection finds the call that must use no memory.
@@ -190,6 +230,18 @@ class WalkTracker {
   bool needs_early_validation(const Walk& walk) const;
   Task<GetattrResult> validate_steps(Thread thread, CredentialsReader read_credentials);
   Task<Status> refuse_same_call(pid_t thread_id);
+  Task<Status> take_refusal(pid_t thread_id);
+
+  // walk_leases.cc
+  bool is_busy();
+  void count_call();
+  bool try_follow_call();
+  Task<std::optional<Attributes>> repeat_unleased_attributes(Thread thread, InodeId inode_id);
+  Task<> count_directory_check(Thread thread, InodeId inode_id);
+  bool has_checked_create(const Walk& walk, const DirectoryChecks& checks) const;
+  std::optional<NodeLink> find_last_link(const PathCall::Path& path) const;
+  bool enter_last_directory(Walk& walk, NodeId node_id) const;
+  void resume_at_last_name(Walk& walk, const NodeLink& link, const DirectoryChecks& checks) const;
 
   // walk_last_names.cc
   static void evaluate_create(ThreadState& state);
@@ -203,11 +255,19 @@ class WalkTracker {
   Client& client_;
   CallerInspector& inspector_;
   DirectoryNodes& nodes_;
+  KernelLeases& kernel_leases_;
+  LeaseCache& leases_ = client_.get_namespace().get_leases();
+  BoundedCache<size_t, InodeId> file_ids_;  // By the hash of a NodeLink.
   // The files that the kernel has had no lookup of since their create.
   BoundedCache<NodeLink, InodeId> created_files_;
   // A running thread's state is never evicted, because its walk may await its validation.
   absl::node_hash_map<pid_t, ThreadState> states_;
   size_t max_state_count_ = 0;
+  bool is_disabled_ = false;
+  bool has_followed_calls_ = false;
+  uint32_t call_count_ = 0;  // In the interval that ends at `interval_end_time_`.
+  TimePoint interval_end_time_ = TimePoint::min();
+  TimePoint busy_end_time_ = TimePoint::min();
 };
 
 // It ignores capabilities, so the kernel may allow more.

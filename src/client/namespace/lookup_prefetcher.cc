@@ -72,11 +72,19 @@ Task<Result<InodeReply>> LookupPrefetcher::lookup_entry(const Caller& caller, co
   // A failed lookup precedes each create, and a directory that is being changed gets no lease.
   if (!reply || !reply->lease) {
     misses_.erase(link.directory_id);
+    if (reply && reply->attributes.type == FileType::kRegular)
+      last_refusal_ = {link.directory_id, get_time()};
   } else if (reply->attributes.type == FileType::kRegular) {
     reorder_listing(link);
     record_miss(caller, link.directory_id);
   }
   co_return reply;
+}
+
+bool LookupPrefetcher::expects_lease(InodeId directory_id) const {
+  constexpr Duration kRefusalTime = 500ms;
+  return names_.get_leases().is_enabled() &&
+         (last_refusal_.first != directory_id || get_time() >= last_refusal_.second + kRefusalTime);
 }
 
 std::vector<std::string> LookupPrefetcher::follow_listing(const Link& link) {

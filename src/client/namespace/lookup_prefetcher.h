@@ -35,6 +35,8 @@ class LookupPrefetcher {
   void forget_directory(InodeId directory_id);
   // Returns the result of NamespaceClient::lookup_entry(). The arguments must outlive the task.
   Task<Result<InodeReply>> lookup_entry(const Caller& caller, const Link& link);
+  // False if a file of the directory has just got no lease.
+  bool expects_lease(InodeId directory_id) const;
   // Only the prefetch of lookup_entry(), for a lookup that needs no request.
   Task<> prefetch_next_entries(const Caller& caller, const Link& link);
 
@@ -78,6 +80,7 @@ class LookupPrefetcher {
   // so that each directory of a tree needs one batch.
   std::array<size_t, kKindCount> hit_counts_{};
   absl::flat_hash_map<InodeId, Misses> misses_;
+  std::pair<InodeId, TimePoint> last_refusal_;  // The directory of the last file without a lease.
   TaskGroup tasks_;
 };
 

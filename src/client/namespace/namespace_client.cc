@@ -81,19 +81,24 @@ Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, 
   RIDGE_CO_TRY(validate_name(name));
   if (deferred_creates_.has_name(directory_id, name))
     co_await deferred_creates_.finish_name(directory_id, name);
+  // Only a shard validates a path.
+  const bool may_use_leases = credentials.assumed_path.empty();
   LookupRequest request{{std::move(credentials)}, directory_id, std::move(name), open};
   for (bool was_route_reset = false;;) {
     const ShardId shard_id = get_name_shard(directory_id, request.name);
     const Credentials& user = request.header.credentials;
-    if (const auto entry = leases_.find_entry(user, shard_id, directory_id, request.name)) {
+    if (const auto entry =
+            may_use_leases ? leases_.find_entry(user, shard_id, directory_id, request.name) : std::nullopt) {
       if (auto reply = open_leased_inode(user, entry->inode_id, open)) co_return std::move(*reply);
       if (entry->type == FileType::kDirectory || get_shard_id(entry->inode_id) != shard_id) {
         co_return InodeReply{.attributes = {entry->inode_id, entry->type}, .is_remote = true};
       }
-    } else if (!open.should_reserve_name && leases_.is_name_absent(user, directory_id, request.name)) {
+    } else if (may_use_leases && !open.should_reserve_name &&
+               leases_.is_name_absent(user, directory_id, request.name)) {
       co_return make_not_found_error(request.name);
     }
     request_leases(request.open);
+    request.open.should_lease &= may_use_leases;
     const ShardCaller::PendingOpen pending_open = begin_open(shard_id, open);
     LeaseCache::RequestStamp stamp;
     Result<InodeReply> reply = co_await leases_.call_read(shard_id, request, stamp);
@@ -106,7 +111,8 @@ Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, 
     if (reply && reply->attributes.type == FileType::kDirectory &&
         !(reply->lease && reply->lease->covers_name))
       leases_.confirm_link(stamp, reply->attributes.inode_id, {directory_id, request.name});
-    if (reply.has_error_code(ErrorCode::kNotFound)) leases_.record_missing_name(user, directory_id);
+    if (may_use_leases && reply.has_error_code(ErrorCode::kNotFound))
+      leases_.record_missing_name(user, directory_id);
     if (reply || !router_.update_route(directory_id, reply.error(), was_route_reset)) co_return reply;
   }
 }
@@ -130,6 +136,7 @@ Task<Result<InodeReply>> NamespaceClient::get_inode(Credentials credentials, Ino
   co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   if (auto reply = open_leased_inode(credentials, inode_id, open)) co_return std::move(*reply);
   request_leases(open);
+  open.should_lease &= credentials.assumed_path.empty();
   const ShardCaller::PendingOpen pending_open = begin_open(get_shard_id(inode_id), open);
   GetInodeRequest request{{std::move(credentials)}, inode_id, open};
   LeaseCache::RequestStamp stamp;

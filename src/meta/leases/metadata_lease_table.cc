@@ -146,7 +146,12 @@ void MetadataLeaseTable::recall_leases(LeaseKey key, bool is_for_one_name) {
     }
     RIDGE_RECORD_BRANCH("lease recalled");
     end_lease(key, lease);
-    state->second.next_grant_time = now + kGrantBackoffPeriodCount * options_.lease_validity_period;
+    // Each path walk needs the permissions, and a client often sets the attributes of a directory that it
+    // fills.
+    const bool is_own_names_lease = key.kind == LeaseKind::kPresentNames && !is_for_one_name &&
+                                    header_ != nullptr && holder.session_id == header_->session_id;
+    if (key.kind != LeaseKind::kPermissions && !is_own_names_lease)
+      state->second.next_grant_time = now + kGrantBackoffPeriodCount * options_.lease_validity_period;
     holders_.send_recall(holder, key);
     if (now >= holder.valid_until || RIDGE_IS_BUG_PLANTED("reply-before-recall")) continue;
     add_barrier({lease.holder, holder.get_recall_sequence(), holder.valid_until});

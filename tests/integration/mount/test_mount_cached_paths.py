@@ -171,9 +171,10 @@ def test_request_count_does_not_depend_on_the_depth(start_cluster, name: str) ->
 
 
 @pytest.mark.slow
-def test_stat_below_a_partitioned_directory_asks_no_partition_for_times(start_cluster) -> None:
+@pytest.mark.parametrize("options", ["noleases", "leases"])
+def test_stat_below_a_partitioned_directory_asks_no_partition_for_times(start_cluster, options) -> None:
     cluster = start_cluster(storage_count=2)
-    directories = [cluster.mount("-o", "noleases") / "large" for _ in range(2)]
+    directories = [cluster.mount("-o", options) / "large" for _ in range(2)]
     directories[0].mkdir()
     for index in range(2100):
         os.mkfifo(directories[index % 2] / f"fifo-{index}")

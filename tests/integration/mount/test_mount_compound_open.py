@@ -50,9 +50,14 @@ def count_requests(mount_point: Path, action: Callable[[str], object]) -> dict[s
     return {name: count for name, count in medians.items() if count > 0}
 
 
+@pytest.fixture(params=["noleases", "leases"])
+def mount_options(request: pytest.FixtureRequest) -> str:
+    return request.param
+
+
 @pytest.fixture(params=[0o777, 0o1777], ids=["ordinary", "sticky"])
-def own_mount(start_cluster: Callable[..., Cluster], request: pytest.FixtureRequest) -> Path:
-    mount_point = start_cluster(storage_count=1).mount("-o", "noleases")
+def own_mount(start_cluster: Callable[..., Cluster], request: pytest.FixtureRequest, mount_options: str) -> Path:
+    mount_point = start_cluster(storage_count=1).mount("-o", mount_options)
     mount_point.chmod(request.param)
     return mount_point
 
@@ -73,14 +78,16 @@ def test_new_file_costs_a_create_and_a_commit(own_mount: Path, is_create_split: 
 
 
 @pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDWR, os.O_RDWR | os.O_CREAT])
-def test_open_and_read_cost_one_request_each(own_mount: Path, flags: int) -> None:
+def test_open_and_read_cost_one_request_each(own_mount: Path, mount_options: str, flags: int) -> None:
     def read_file(name: str) -> None:
         with open_descriptor(own_mount / name, flags) as descriptor:
             assert os.read(descriptor, len(name)) == name.encode()
 
     for index in range(FILE_COUNT):
         (own_mount / f"file-{index}").write_text(f"file-{index}")
-    assert count_requests(own_mount, read_file) == {"lookup": 1, "other": 1}
+    counts = Counter(count_requests(own_mount, read_file))
+    expected = Counter(lookup=1, other=1)
+    assert counts == expected or (mount_options == "leases" and counts < expected)
 
 
 @requires_root

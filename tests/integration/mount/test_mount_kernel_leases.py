@@ -193,8 +193,24 @@ def test_first_call_asks_no_busy_ancestor(directories, change_ancestor):
     assert statistics.median(counts.total() for counts in request_counts) <= 1, request_counts
 
 
+def test_idle_mount_sends_one_request_for_a_call(directories):
+    (directories[0] / DEEP_PATH).mkdir(parents=True)
+    (directories[0] / DEEP_PATH / "file").touch()
+    request_counts = []
+    with open_descriptor(directories[1], os.O_RDONLY) as descriptor:
+        (directories[1] / DEEP_PATH / "file").stat()
+        for _ in range(5):
+            time.sleep(1)
+            start_counts = read_request_counts(descriptor)
+            (directories[1] / DEEP_PATH / "file").stat()
+            counts = read_request_counts(descriptor) - start_counts
+            request_counts.append(counts["lookup"] + counts["get_inode"])
+    # The getxattr that reads the counts has a permission check.
+    assert statistics.median(request_counts) <= 2, request_counts
+
+
 def check_change_during(fault: contextlib.AbstractContextManager[object], case: Case, directory: Path,
-                        writer_directory: Path) -> None:
+                        writer_directory: Path, has_timeouts: bool = True) -> None:
     """One thread is always in a call. Another begins one while the fault lasts, after the change."""
     is_changed, is_finished = threading.Event(), threading.Event()
 
@@ -209,7 +225,8 @@ def check_change_during(fault: contextlib.AbstractContextManager[object], case: 
 
     with open_probe(case, directory) as run_probe, ThreadPoolExecutor(2) as pool:
         old_status = run_probe()
-        wait_until_cached(run_probe)
+        if has_timeouts:
+            wait_until_cached(run_probe)
         polls = [pool.submit(poll_status)]
         try:
             time.sleep(random.uniform(0, 0.3))
@@ -226,16 +243,18 @@ def check_change_during(fault: contextlib.AbstractContextManager[object], case: 
     assert [poll.result() for poll in polls] == [{new_status}] * 2
 
 
-def pause_repeatedly(pids: tuple[int, int], directory: Path, writer_directory: Path, indexes: range) -> None:
+def pause_repeatedly(pids: tuple[int, int], directory: Path, writer_directory: Path, indexes: range,
+                     has_timeouts: bool) -> None:
     for index in indexes:
         create_case_directory(writer_directory / str(index))
     for index in indexes:
         check_change_during(pause_processes(*pids), list(CASES.values())[index % len(CASES)],
-                            directory / str(index), writer_directory / str(index))
+                            directory / str(index), writer_directory / str(index), has_timeouts)
 
 
 @pytest.mark.slow
-def test_calls_are_current_after_pauses(shared_cluster: Cluster, directories, tmp_path: Path) -> None:
+@pytest.mark.parametrize("options", ["leases", "leases,notimeouts"])
+def test_calls_are_current_after_pauses(shared_cluster: Cluster, directories, tmp_path: Path, options) -> None:
     """Each mount has its own process, because a wait for the GIL would count as a request."""
     results = []
     with (ProcessPoolExecutor(PAUSED_MOUNT_COUNT, multiprocessing.get_context("spawn")) as pool,
@@ -244,10 +263,10 @@ def test_calls_are_current_after_pauses(shared_cluster: Cluster, directories, tm
             mount_point, path = tmp_path / str(index), Path(directories[0].name, str(index))
             mount_point.mkdir()
             stack.callback(subprocess.run, ["fusermount3", "-u", "-z", mount_point])
-            process = mount_in_foreground(shared_cluster, mount_point, "-o", "leases")
+            process = mount_in_foreground(shared_cluster, mount_point, "-o", options)
             results.append(pool.submit(pause_repeatedly, (process.pid, read_watchdog_pid(process)),
                                        mount_point / path, directories[0].parent / path,
-                                       range(index, PAUSE_COUNT, PAUSED_MOUNT_COUNT)))
+                                       range(index, PAUSE_COUNT, PAUSED_MOUNT_COUNT), options == "leases"))
         assert [repr(result.exception()) for result in results if result.exception()] == []
 
 

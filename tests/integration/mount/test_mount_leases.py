@@ -4,6 +4,7 @@ import contextlib
 import functools
 import multiprocessing
 import os
+import platform
 import subprocess
 import threading
 import time
@@ -128,6 +129,9 @@ def test_default_client_answers_no_read_without_the_metadata_service(
     start_cluster: Callable[..., Cluster], mount_point: Path, interface: str
 ) -> None:
     """A client that was frozen with its clocks has the same view, and may have missed any change."""
+    if interface == "mount" and platform.machine() == "x86_64" and "hypervisor" not in Path(
+            "/proc/cpuinfo").read_text().split():
+        pytest.skip("a mount takes leases by default on a host without a hypervisor")
     cluster = start_cluster(storage_count=1)
     cluster.write_file("/file", b"saved")
     meta_pid = cluster.list_nodes()["meta-0"]["pid"]

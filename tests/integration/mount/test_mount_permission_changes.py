@@ -116,7 +116,8 @@ def test_new_owner_may_change_an_inode_through_o_path(directories: Directories) 
 
 def test_first_opendir_on_a_shard_needs_no_more_requests(start_cluster) -> None:
     cluster = start_cluster(storage_count=1)
-    root, other_root = cluster.mount(), cluster.mount()
+    # Leases would answer the second pass.
+    root, other_root = cluster.mount("-o", "noleases"), cluster.mount()
     names = [str(index) for index in range(16)]
     for name in names:
         (other_root / name).mkdir()

@@ -1,6 +1,7 @@
 """An outdated path in a mount's memory invalidates no entry of the kernel, and denies no caller."""
 
 import contextlib
+import contextlib
 import errno
 import os
 import stat
@@ -142,7 +143,7 @@ def test_refusal_of_a_user_key_keeps_the_entry(shared_cluster, directories, tmp_
     with open_descriptor(path, os.O_PATH) as descriptor:
         path.stat()
         job.chmod(0o700)
-        assert call_as_user(os.stat, str(path)) in (errno.EACCES, errno.ENOMEM)
+        assert call_as_user(os.stat, str(path)) == errno.EACCES
         assert call_as_user(os.stat, str(path)) == errno.EACCES
         with pytest.raises(OSError):
             path.stat()  # The kernel's check admits root, so the shard refuses the lookup.
@@ -191,7 +192,28 @@ def test_lookup_in_an_outage_keeps_a_bind_mount(start_cluster, monkeypatch, opti
         cluster.run_local("start", "meta-0")
         assert container.communicate("\n")[0] == "1\n"
         # With leases, the getattr of a directory can fail first, which invalidates nothing.
-        assert error.errno == errno.ENOMEM or (options == "leases" and error.errno == errno.EIO)
+        assert error.errno == errno.EIO or (options == "leases" and error.errno == errno.ENOMEM)
+
+
+@pytest.mark.slow
+def test_cached_files_give_eio_in_an_outage(start_cluster, monkeypatch):
+    cluster = start_cluster(storage_count=1)
+    mount_point = cluster.mount("-o", "noleases")
+    monkeypatch.chdir(mount_point)
+    Path("job").mkdir()
+    calls = {"job/created": os.stat, "job/renamed": open, "job/looked-up": os.unlink}
+    with contextlib.ExitStack() as stack:
+        descriptors = {path: stack.enter_context(open_descriptor(path.replace("renamed", "temporary"), os.O_CREAT))
+                       for path in calls}
+        os.rename("job/temporary", "job/renamed")
+        os.stat("job/looked-up")
+        cluster.run_local("kill", "meta-0")
+        with ThreadPoolExecutor(len(calls)) as executor:
+            results = [executor.submit(call, path) for path, call in calls.items()]
+        cluster.run_local("start", "meta-0")
+        assert [result.exception().errno for result in results] == [errno.EIO] * len(calls)
+        for path, descriptor in descriptors.items():
+            assert os.readlink(f"/proc/self/fd/{descriptor}") == str(mount_point / path)
 
 
 def test_acl_of_a_replaced_directory_denies_no_caller(directories, monkeypatch):

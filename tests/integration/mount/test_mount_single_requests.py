@@ -1,6 +1,7 @@
 """A call costs one metadata request, and is right if the assumptions that this needs are wrong."""
 
 import errno
+import itertools
 import os
 import statistics
 from collections import Counter
@@ -10,7 +11,7 @@ from pathlib import Path
 import pytest
 from harness import Cluster
 from mount_support import PYTHON, expect_error, open_descriptor, requires_root, run_program
-from test_mount_cached_paths import count_requests
+from test_mount_cached_paths import GET_INODE_METHOD, count_requests
 from test_mount_parallel_creates import create_concurrently
 from test_mount_permission_changes import USER_ID, switch_user
 
@@ -27,14 +28,15 @@ def create_file(path: Path | str, flags: int = 0, **options) -> None:
 
 
 def sum_requests(counts: Counter[int]) -> int:
-    """It omits the permission check of the getxattr that has read `counts`."""
-    return sum(counts[method] for method in NAMESPACE_METHODS) - 1
+    """It omits the permission check of the getxattr that has read `counts`, unless a lease has answered it."""
+    return sum(counts[method] for method in NAMESPACE_METHODS) - min(1, counts[GET_INODE_METHOD])
 
 
-@pytest.fixture(scope="module", params=["whole creates", "split creates"])
+@pytest.fixture(scope="module", params=itertools.product(["noleases", "leases"], ["whole", "split"]), ids="-".join)
 def mounts(request, shared_cluster: Cluster) -> tuple[Path, Path]:
-    mount_points = shared_cluster.mount("-o", "noleases"), shared_cluster.mount()
-    if request.param == "split creates":
+    options, create_kind = request.param
+    mount_points = shared_cluster.mount("-o", options), shared_cluster.mount()
+    if create_kind == "split":
         create_concurrently(mount_points[0])
     return mount_points
 
@@ -128,7 +130,7 @@ def test_stat_in_another_mount_namespace_costs_one_request(mounts, leaves, tmp_p
                         CONTAINER_SOURCE, mounts[0], path, leaves[1].parent).decode().splitlines()
     totals = [Counter(dict(map(int, pair.split()) for pair in line.split(",") if pair))
               for line in lines[:-1]]
-    assert min(sum_requests(second - first) for first, second in zip(totals, totals[1:])) == 1
+    assert min(sum_requests(second - first) for first, second in zip(totals, totals[1:])) <= 1
     assert lines[-1] == "False"
 
 

@@ -136,7 +136,7 @@ Task<Result<Observation>> observe_path(kernel::Thread& thread, std::string path,
 }
 
 bool is_possible_result(const Tree& tree, size_t first_index, const TreePath& path, bool is_root,
-                        bool should_read, const Result<Observation>& result) {
+                        bool should_read, bool has_concurrent_call, const Result<Observation>& result) {
   std::vector<const TreeState*> states;
   for (const TreeState& state : tree.history.list_states(first_index)) states.push_back(&state);
   // The kernel repeats a walk only once, so each attempt can meet a change.
@@ -145,7 +145,7 @@ bool is_possible_result(const Tree& tree, size_t first_index, const TreePath& pa
   if (!result && results.error_codes.contains(result.error().code)) return true;
   // EINTR replaces the error of a path that fails, if that error would invalidate another thread's entry.
   if (result.has_error_code(ErrorCode::kInterrupted))
-    return states.size() > 1 || !results.error_codes.empty();
+    return has_concurrent_call && (states.size() > 1 || !results.error_codes.empty());
   for (const size_t index : results.node_indexes) {
     const auto inode_id = tree.inode_ids.find(index);
     for (const TreeState* state : states) {
@@ -188,16 +188,24 @@ class PathWorkload final : public MountWorkload {
   Task<> run_calls(kernel::Thread& thread, const MountState& mount) override {
     co_await tree_changed_.wait_for(get_random_duration(0s, max_think_time_));
     const std::shared_ptr<Tree> tree = draw_element(trees_);
+    CallCounts& counts = call_counts_[{mount.name, tree->name}];
+    const uint64_t finished_count = counts.finished_count;
+    ++counts.started_count;
+    const absl::Cleanup finish_call = [&counts] { ++counts.finished_count; };
     if (tree->history.may_change() && draw_boolean(0.15)) {
       const TreeChange change = draw_change(*tree, draw_boolean(0.6));
       co_await change_tree(tree, change, std::bind_front(change_through_mount, std::ref(thread)));
       if (change.kind == kCreate) co_await rename_new_file(thread, tree, change.path);
     } else {
-      co_await check_walk(thread, mount, *tree);
+      co_await check_walk(thread, mount, *tree, [&] { return counts.started_count > finished_count + 1; });
     }
   }
 
  private:
+  struct CallCounts {
+    uint64_t started_count = 0;
+    uint64_t finished_count = 0;
+  };
   using ChangeFunction = std::function<Task<Status>(Tree&, const TreeState&, const TreeChange&)>;
 
   Task<Result<std::shared_ptr<Tree>>> create_tree(Client& client) {
@@ -237,7 +245,8 @@ class PathWorkload final : public MountWorkload {
       co_await change_tree(tree, change, std::bind_front(change_through_mount, std::ref(thread)));
   }
 
-  static Task<> check_walk(kernel::Thread& thread, const MountState& mount, const Tree& tree) {
+  static Task<> check_walk(kernel::Thread& thread, const MountState& mount, const Tree& tree,
+                           std::function<bool()> has_concurrent_call) {
     const TreePath path = draw_recent_path(tree);
     const bool is_root = draw_boolean(0.4);
     const bool should_read = draw_boolean(0.6);
@@ -248,7 +257,8 @@ class PathWorkload final : public MountWorkload {
     if (!result && is_outage(result.error())) co_return record_outcome("mount: walk", result.error());
     increment_counter(tree.history.list_states(first_index).size() > 1 ? "check: walk beside a change"
                                                                        : "check: walk after a change");
-    EXPECT_TRUE(is_possible_result(tree, first_index, path, is_root, should_read, result))
+    EXPECT_TRUE(
+        is_possible_result(tree, first_index, path, is_root, should_read, has_concurrent_call(), result))
         << "stale path: " << tree.format_path(path) << " gives thread " << thread.get_id() << " of "
         << mount.name << " "
         << (result ? fmt::format("inode {}, mode {:o}", result->inode_id.value_or(InodeId{}),
@@ -260,6 +270,7 @@ class PathWorkload final : public MountWorkload {
   std::array<std::shared_ptr<Tree>, 2> trees_;
   uint64_t tree_count_ = 0;
   uint64_t result_count_ = 0;
+  std::map<std::pair<std::string, std::string>, CallCounts> call_counts_;  // By mount and tree.
   Condition tree_changed_;
 };
 

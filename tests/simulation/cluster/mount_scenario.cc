@@ -58,7 +58,7 @@ Task<> serve_mount(Client& client, Mount& mount, bool defers_creates,
                        .kernel_cache = kernel_cache,
                        .inspector = inspector,
                        .page_watchdog = watchdog};
-  context.defers_creates = defers_creates;
+  if (defers_creates) context.enable_deferred_creates();
   if (draw_boolean(0.15)) context.directory_nodes.enable_aliases();
   // As after concurrent creates in one directory.
   kernel.is_create_refused = draw_boolean(0.3);
