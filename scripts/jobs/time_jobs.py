@@ -159,13 +159,14 @@ class Jobs:
     def run_cdo(self) -> None:
         names = [f"day-{day}.nc" for day in range(self.scale_count(480))]
         values = [write_classic_file(self.input_directory / name, 1, row_count=45) for name in names]
-        self.time_program("cdo", "cdo", "-s", "cat", *(self.job_directory / name for name in [*names, "days.nc"]))
+        self.time_program("cdo", "cdo", "-s", "cat",
+                          *(self.job_directory / name for name in [*names, "days.nc"]))
         check_classic_file(self.input_directory / "days.nc", numpy.concatenate(values))
 
     def run_zarr(self) -> None:
         for mode, directory in (("write", self.input_directory), ("read", self.job_directory)):
-            self.time_program(f"zarr_{mode}", sys.executable, "-c", ZARR_SOURCE, mode, directory / "array.zarr",
-                              self.scale_count(4000))
+            self.time_program(f"zarr_{mode}", sys.executable, "-c", ZARR_SOURCE, mode,
+                              directory / "array.zarr", self.scale_count(4000))
 
     def run_imports(self) -> None:
         for name in IMPORTED_PACKAGES:
@@ -173,8 +174,8 @@ class Jobs:
             assert specification is not None and specification.origin is not None, f"{name} is not installed"
             shutil.copytree(Path(specification.origin).parent, self.input_directory / "packages" / name,
                             ignore=shutil.ignore_patterns("tests"))
-        output = self.time_program("imports", "env", f"PYTHONPATH={self.job_directory}/packages", sys.executable,
-                                   "-B", "-c", "import xarray; print(xarray.__file__)")
+        output = self.time_program("imports", "env", f"PYTHONPATH={self.job_directory}/packages",
+                                   sys.executable, "-B", "-c", "import xarray; print(xarray.__file__)")
         if not output.startswith(str(self.job_directory)):
             raise ValueError(f"xarray was imported from {output}")
 
@@ -184,7 +185,8 @@ class Jobs:
             fill_directory(source / str(index))
         run_program("tar", "-C", self.program_directory, "-cf", archive, "source")
         for arguments in (("init", "-q"), ("add", "."), ("commit", "-qm", "Add the files")):
-            run_program("git", "-C", source, "-c", "user.name=test", "-c", "user.email=test@example.com", *arguments)
+            run_program("git", "-C", source, "-c", "user.name=test", "-c", "user.email=test@example.com",
+                        *arguments)
         self.time_program("tar", "tar", "-C", self.job_directory, "-xf", archive)
         self.time_program("rsync", "rsync", "-a", "--exclude=.git", f"{source}/", self.job_directory / "copy")
         self.time_program("git_clone", "git", "clone", "-q", f"file://{source}", self.job_directory / "clone")

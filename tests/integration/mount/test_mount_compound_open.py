@@ -56,7 +56,8 @@ def mount_options(request: pytest.FixtureRequest) -> str:
 
 
 @pytest.fixture(params=[0o777, 0o1777], ids=["ordinary", "sticky"])
-def own_mount(start_cluster: Callable[..., Cluster], request: pytest.FixtureRequest, mount_options: str) -> Path:
+def own_mount(start_cluster: Callable[..., Cluster], request: pytest.FixtureRequest,
+              mount_options: str) -> Path:
     mount_point = start_cluster(storage_count=1).mount("-o", mount_options)
     mount_point.chmod(request.param)
     return mount_point

@@ -254,7 +254,7 @@ def pause_repeatedly(pids: tuple[int, int], directory: Path, writer_directory: P
 
 @pytest.mark.slow
 @pytest.mark.parametrize("options", ["leases", "leases,notimeouts"])
-def test_calls_are_current_after_pauses(shared_cluster: Cluster, directories, tmp_path: Path, options) -> None:
+def test_calls_are_current_after_pauses(shared_cluster: Cluster, directories, tmp_path, options) -> None:
     """Each mount has its own process, because a wait for the GIL would count as a request."""
     results = []
     with (ProcessPoolExecutor(PAUSED_MOUNT_COUNT, multiprocessing.get_context("spawn")) as pool,

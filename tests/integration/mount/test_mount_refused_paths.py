@@ -1,7 +1,6 @@
 """An outdated path in a mount's memory invalidates no entry of the kernel, and denies no caller."""
 
 import contextlib
-import contextlib
 import errno
 import os
 import stat
@@ -203,8 +202,9 @@ def test_cached_files_give_eio_in_an_outage(start_cluster, monkeypatch):
     Path("job").mkdir()
     calls = {"job/created": os.stat, "job/renamed": open, "job/looked-up": os.unlink}
     with contextlib.ExitStack() as stack:
-        descriptors = {path: stack.enter_context(open_descriptor(path.replace("renamed", "temporary"), os.O_CREAT))
-                       for path in calls}
+        descriptors = {
+            path: stack.enter_context(open_descriptor(path.replace("renamed", "temporary"), os.O_CREAT))
+            for path in calls}
         os.rename("job/temporary", "job/renamed")
         os.stat("job/looked-up")
         cluster.run_local("kill", "meta-0")

@@ -28,11 +28,12 @@ def create_file(path: Path | str, flags: int = 0, **options) -> None:
 
 
 def sum_requests(counts: Counter[int]) -> int:
-    """It omits the permission check of the getxattr that has read `counts`, unless a lease has answered it."""
+    """It omits the permission check of the getxattr that has read `counts`, if it was a request."""
     return sum(counts[method] for method in NAMESPACE_METHODS) - min(1, counts[GET_INODE_METHOD])
 
 
-@pytest.fixture(scope="module", params=itertools.product(["noleases", "leases"], ["whole", "split"]), ids="-".join)
+@pytest.fixture(scope="module", params=itertools.product(["noleases", "leases"], ["whole", "split"]),
+                ids="-".join)
 def mounts(request, shared_cluster: Cluster) -> tuple[Path, Path]:
     options, create_kind = request.param
     mount_points = shared_cluster.mount("-o", options), shared_cluster.mount()
