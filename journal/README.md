@@ -184,6 +184,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [471](471-path-walks-in-the-mount.md) The mount follows the kernel's path walk
 - [500](500-leases-in-the-kernel.md) Leases in the kernel
 - [655](655-no-extra-requests-with-leases.md) No extra requests with leases
+- [656](656-comparison-with-cephfs.md) Comparison with CephFS
 - [490](490-displaced-permissions.md) The kernel gets new permissions before it checks them
 - [491](491-one-request-for-a-call.md) One request for a call
 
