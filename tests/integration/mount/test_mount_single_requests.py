@@ -1,7 +1,6 @@
 """A call costs one metadata request, and is right if the assumptions that this needs are wrong."""
 
 import errno
-import itertools
 import os
 import statistics
 from collections import Counter
@@ -32,12 +31,15 @@ def sum_requests(counts: Counter[int]) -> int:
     return sum(counts[method] for method in NAMESPACE_METHODS) - min(1, counts[GET_INODE_METHOD])
 
 
-@pytest.fixture(scope="module", params=itertools.product(["noleases", "leases"], ["whole", "split"]),
-                ids="-".join)
-def mounts(request, shared_cluster: Cluster) -> tuple[Path, Path]:
-    options, create_kind = request.param
-    mount_points = shared_cluster.mount("-o", options), shared_cluster.mount()
-    if create_kind == "split":
+@pytest.fixture(scope="module", params=["noleases", "leases"])
+def mount_options(request) -> str:
+    return request.param
+
+
+@pytest.fixture(scope="module", params=["whole", "split"])
+def mounts(request, shared_cluster: Cluster, mount_options: str) -> tuple[Path, Path]:
+    mount_points = shared_cluster.mount("-o", mount_options), shared_cluster.mount()
+    if request.param == "split":
         create_concurrently(mount_points[0])
     return mount_points
 
@@ -123,7 +125,8 @@ print(os.path.exists(sys.argv[2]))
 
 
 @pytest.mark.parametrize("bound_depth", [None, 3], ids=["the mount point", "a bound subdirectory"])
-def test_stat_in_another_mount_namespace_costs_one_request(mounts, leaves, tmp_path, bound_depth):
+def test_stat_in_another_mount_namespace_costs_one_request(mounts, mount_options, leaves, tmp_path,
+                                                           bound_depth):
     source = mounts[0] if bound_depth is None else leaves[0].parents[bound_depth]
     path = tmp_path / leaves[0].relative_to(source) / "first-0"
     script = 'mount --bind "$1" "$2"; shift 2; exec "$@"'
@@ -131,7 +134,8 @@ def test_stat_in_another_mount_namespace_costs_one_request(mounts, leaves, tmp_p
                         CONTAINER_SOURCE, mounts[0], path, leaves[1].parent).decode().splitlines()
     totals = [Counter(dict(map(int, pair.split()) for pair in line.split(",") if pair))
               for line in lines[:-1]]
-    assert min(sum_requests(second - first) for first, second in zip(totals, totals[1:])) <= 1
+    request_count = min(sum_requests(second - first) for first, second in zip(totals, totals[1:]))
+    assert request_count == 1 or (mount_options == "leases" and request_count == 0)
     assert lines[-1] == "False"
 
 

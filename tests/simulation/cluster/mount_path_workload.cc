@@ -144,8 +144,9 @@ bool is_possible_result(const Tree& tree, size_t first_index, const TreePath& pa
   const WalkResults results = list_walk_results(states, path, is_root);
   if (!result && results.error_codes.contains(result.error().code)) return true;
   // EINTR replaces the error of a path that fails, if that error would invalidate another thread's entry.
+  // A path that resolves to one node in all `states` must not give it.
   if (result.has_error_code(ErrorCode::kInterrupted))
-    return has_concurrent_call && (states.size() > 1 || !results.error_codes.empty());
+    return has_concurrent_call && (results.node_indexes.size() > 1 || !results.error_codes.empty());
   for (const size_t index : results.node_indexes) {
     const auto inode_id = tree.inode_ids.find(index);
     for (const TreeState* state : states) {
