@@ -28,5 +28,6 @@ does not name that file, the mount reads it, and refreshes the kernel's count be
 
 **Remaining, by reading.** The lookup shows several links, other clients remove all but one and add another, and a getattr comes between those two, all during one unlink.
 The refresh also fails for a name in the root, on a mount that has opened no file yet. The wait needs the unlinking thread's entry in /proc, as that for a forced size does.
+600 rounds of each race, half of them with leases, showed neither. In most rounds the other client's link came too late.
 
 **Test.** `test_link_succeeds_after_an_unlink_beside_fstat` now uses a set-user-ID file. 3 of its 4 cases failed in one run without the fix. The kernel model has no link counts.

@@ -22,6 +22,13 @@ The first fix recalled all content holders of the shard. [Owner watches](../635-
 **Overlapping changes.** The kernel applies the reply to a setattr even if it has newer attributes. After two mounts' `fchown` of one directory or FIFO, one of them kept the loser's owner, and
 refused the winner. A setattr now reads the inode again if any change of an owner has arrived meanwhile, and a refresh waits until the caller of the last setattr has run. Regular files did not show it.
 
+**The mount point.** A path that ends at the root gets no lookup, so `chmod` checked the cached owner, and cleared the set-group-ID bit by the cached group. A mount now watches its root from its start.
+By the code, that costs an idle mount one poll every 10 s and one renewal every 5 s; it was not measured. The root of a bind mount has the limit of `O_PATH`.
+
+**Renamed directories.** The refresh skipped a node whose name was reused. It now looks up the directory's current path, which renames or moves the node. And the shard announces no change to its writer,
+whose kernel can have a second node of a moved directory. A setattr now refreshes the other watched nodes before its reply.
+A node that no lookup returns any more stays outdated, which the README lists. `open_by_handle_at` would reach it, but the mount disables file handles. A lookup under a hidden name would change its `..` or its path.
+
 **Remaining:** `fchownat` on an `O_PATH` descriptor checks the earlier owner, in every run. Its open is an ordinary lookup, or no request at all with leases, and its close sends nothing.
 A fix would have to watch every inode in the kernel's cache, or drop `default_permissions`. It is in docs/limits.md.
 

@@ -109,6 +109,12 @@ Task<> stop_on_signal(Event& stopped) {
   stopped.set();
 }
 
+Task<> finish_startup(MountContext& context, Event& initialized, const std::function<void()>& report_ready) {
+  co_await initialized.wait();
+  co_await context.owners.watch_root();
+  report_ready();
+}
+
 Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogProcess& watchdog,
                          const std::function<void()>& report_ready) {
   RIDGE_CO_TRY(check_thread_limit());
@@ -135,7 +141,9 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
   if (options.uses_directory_aliases) context.directory_nodes.enable_aliases();
   if (!options.uses_kernel_timeouts) context.kernel_leases.disable_timeouts();
   if (options.client.defers_creates) context.enable_deferred_creates();
+  Event initialized;
   Event stopped;
+  const std::function<void()> report_initialized = [&initialized] { initialized.set(); };
   std::optional<Status> status;
   TaskGroup tasks;
   tasks.spawn(stop_on_signal(stopped));
@@ -150,7 +158,8 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
   std::ignore =
       co_await client.get_shard_caller().get_lock_fences().wait_for_inherited_holders(kInheritanceTimeout);
   tasks.spawn(hold_private_mount(context, session, kernel_cache, notification_threads));
-  tasks.spawn(store_result(session.serve(report_ready), status, &stopped));
+  tasks.spawn(finish_startup(context, initialized, report_ready));
+  tasks.spawn(store_result(session.serve(report_initialized), status, &stopped));
   co_await stopped.wait();
   // The mount still reads requests, because a page invalidation can wait for a write-back.
   if (const Status stop_status = co_await dispatcher.stop_requests([&status] { return !status; });

@@ -35,6 +35,13 @@ Task<> DirectoryRefresher::refresh_node(NodeId node_id, pid_t thread_id) {
   nodes_.finish_change(node_id, change->number);
 }
 
+Task<> DirectoryRefresher::look_up_path(std::string path) {
+  path = "." + path + "/./.";
+  co_await with_timeout(kMaxWaitCount * kWaitInterval,
+                        kernel_cache_.access_path(HelperPool::kRefresh, path, PathAccess::kLookUp,
+                                                  std::make_shared<std::atomic<pid_t>>(kNoThreadId)));
+}
+
 Task<> DirectoryRefresher::walk_path(std::string path, Event& finished) {
   helper_thread_id_ = std::make_shared<std::atomic<pid_t>>(kNoThreadId);
   std::ignore =

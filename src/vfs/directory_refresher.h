@@ -21,7 +21,11 @@ class DirectoryRefresher {
   // Call it before the reply to a getattr of `thread_id`. Returns once the kernel has the node's recorded
   // permissions, or the helper thread cannot reach the node.
   Task<> refresh_node(NodeId node_id, pid_t thread_id);
-  // Its requests must be answered from DirectoryNodes, so that they move and invalidate no entry.
+  // Looks up a directory's current `path` with ordinary requests, whose replies rename or move its node and
+  // give it the current permissions.
+  Task<> look_up_path(std::string path);
+  // refresh_node()'s requests must be answered from DirectoryNodes, so that they move and invalidate no
+  // entry.
   bool is_helper_thread(pid_t thread_id) const { return *helper_thread_id_ == thread_id; }
 
  private:

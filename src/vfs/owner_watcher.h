@@ -40,6 +40,9 @@ class OwnerWatcher {
   // The kernel opens a FIFO or device without a request, but after a getattr. So call it before the reply
   // that names one. Returns null for another type.
   Task<Watch> watch_special_file(Attributes attributes);
+  // A path that ends at the mount point gets no lookup, so the root is watched until the unmount. The mount
+  // must be serving requests.
+  Task<> watch_root();
   Task<> close_mailbox() { return watches_.close_mailbox(); }
 
   // A setattr of an inode that is no regular file. The counts are from before its request to the shard.
@@ -54,6 +57,13 @@ class OwnerWatcher {
   Task<Attributes> prepare_setattr_reply(Setattr setattr, Attributes attributes);
 
  private:
+  struct NodeOwner {
+    NodeId node_id = 0;
+    std::pair<uint32_t, uint32_t> owner;
+  };
+
+  std::vector<NodeId> list_watched_nodes(InodeId inode_id) const;
+  Task<> refresh_other_nodes(NodeId node_id, Attributes attributes);
   Task<Watch> add_watch(NodeId node_id, InodeId inode_id);
   Task<> refresh_owner(InodeId inode_id);
   Task<> refresh_special_file(InodeId inode_id);
@@ -68,7 +78,9 @@ class OwnerWatcher {
   absl::btree_multiset<std::pair<InodeId, NodeId>> watched_nodes_;
   BoundedCache<pid_t, uint64_t> change_counts_;
   BoundedCache<InodeId, pid_t> setattr_thread_ids_;  // Of each special file's last setattr.
+  BoundedCache<InodeId, NodeOwner> setattr_owners_;  // Of each directory's last setattr.
   OwnerWatches watches_;
+  Watch root_watch_;
 };
 
 }  // namespace ridge

@@ -37,6 +37,10 @@ void OwnerWatches::remove_watch(InodeId inode_id) {
   last_use_time_ = get_time();
 }
 
+Task<> OwnerWatches::renew_watch(InodeId inode_id) {
+  return renew_shard_watches({caller_.get_session_id(), {inode_id}});
+}
+
 Task<> OwnerWatches::close_mailbox() {
   polling_.cancel_all();
   if (mailbox_id_ == 0) co_return;

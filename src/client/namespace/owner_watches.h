@@ -24,6 +24,8 @@ class OwnerWatches {
   // The client has just read the inode. Neither call sends anything.
   void add_watch(InodeId inode_id) { ++reference_counts_[inode_id]; }
   void remove_watch(InodeId inode_id);
+  // Call it after add_watch() if the client has not read the inode.
+  Task<> renew_watch(InodeId inode_id);
   // Spares the next change a wait for this client.
   Task<> close_mailbox();
 

@@ -8,7 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from mount_support import Directories, expect_error, open_descriptor, start_python
+from known_issues import check_outcome, mark_known_issue
+from mount_support import (Directories, expect_error, mount_without_caller_access, open_descriptor,
+                           requires_root, start_python)
 
 FSTAT_LOOP = """
 import os, random, sys, time
@@ -105,6 +107,29 @@ def test_rename_of_a_leased_name_follows_a_move(start_cluster, is_source_ancesto
             # That thread has not looked up the source.
             executor.submit(os.rename, source, target, src_dir_fd=child, dst_dir_fd=child).result()
             assert ("moved" in os.listdir(child)) == ("source" in os.listdir(child)) == is_source_ancestor
+
+
+@requires_root
+@pytest.mark.parametrize("mode", [
+    "noleases", pytest.param("leases", marks=mark_known_issue("the source of the rename is unknown", False))])
+def test_uninspectable_rename_follows_a_move(start_cluster, tmp_path, mode):
+    cluster = start_cluster(storage_count=1)
+    other_root = cluster.mount()
+    (other_root / "top/parent/child").mkdir(parents=True)
+    with (mount_without_caller_access(cluster, tmp_path / "mount", "-o", mode) as root,
+          open_descriptor(root / "top/parent/child", os.O_RDONLY) as child,
+          ThreadPoolExecutor(1) as executor):
+        (other_root / "top/parent/child").rename(other_root / "top/child")
+        # This call is not repeated after ESTALE, so its lookups move no node.
+        os.mkdir(root / "top/child/sibling")
+        with open_descriptor(root / "top/child/sibling", os.O_RDONLY):
+            # No name is leased for 2 s after a change.
+            deadline = time.monotonic() + 2.5
+            while time.monotonic() < deadline:
+                (root / "top/parent").stat()
+            error = executor.submit(os.rename, root / "top/parent", "moved", dst_dir_fd=child).exception()
+    assert error is None or error.errno == errno.ESTALE
+    check_outcome(error, None)
 
 
 @pytest.mark.parametrize("is_moved", [False, True])
