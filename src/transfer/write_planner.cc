@@ -44,8 +44,8 @@ RedundancyTiming WritePlanner::choose_background_timing(const FileLayout& layout
   // A patch cannot update a stale copy, and the servers merge the patches of a busy file before they encode
   // them.
   if (has_stale_mirror(layout) && !is_whole_chunk(layout, chunk_data)) return RedundancyTiming::kByServers;
-  if (redundancy_bytes <= kMaxUndeferredBytes) return RedundancyTiming::kWithFirstCopy;
   if (!disks_.is_current()) return RedundancyTiming::kAfterFirstCopy;
+  if (redundancy_bytes <= kMaxUndeferredBytes) return RedundancyTiming::kWithFirstCopy;
   return can_store_now(redundancy_bytes) ? RedundancyTiming::kWithFirstCopy : RedundancyTiming::kByServers;
 }
 

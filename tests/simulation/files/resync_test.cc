@@ -245,17 +245,28 @@ SIMULATION_TEST_F(Resync, WritersGoFirstOnSlowDisksUntilTheQueueIsOld) {
   const TimePoint start_time = get_time();
   int round = 0;
   for (; get_time() < start_time + 8s; ++round)
-    co_await put_files(40, 1000, kTwoMirrors, fmt::format("{}-", round));
+    co_await put_files(40, 5000, kTwoMirrors, fmt::format("{}-", round));
   ShardStatus status = co_await get_counters();
   EXPECT_GT(status.counts.stale_file_count, status.counts.file_count / 2);
   EXPECT_LT(status.counts.stale_file_count, status.counts.file_count * 3 / 4);
 
   for (; get_time() < start_time + 40s; ++round)
-    co_await put_files(40, 1000, kTwoMirrors, fmt::format("{}-", round));
+    co_await put_files(40, 5000, kTwoMirrors, fmt::format("{}-", round));
   status = co_await get_counters();
   EXPECT_LT(status.oldest_queue_age, 12s);
   co_await sleep_for(3s);
   EXPECT_EQ((co_await get_status()).counts.stale_file_count, 0);
+}
+
+SIMULATION_TEST_F(Resync, WritersStoreTinyCopiesAlsoOnSlowDisks) {
+  co_await start_cluster();
+  for (const std::string& name : cluster->get_storage_names()) {
+    cluster->get_host(name).get_disk().set_conditions({.latency = {100ms, 100ms}});
+  }
+  for (int round = 0; round < 20; ++round)
+    co_await put_files(40, 1000, kTwoMirrors, fmt::format("{}-", round));
+  const ShardStatus status = co_await get_counters();
+  EXPECT_LT(status.counts.stale_file_count + status.statistics.completed_task_count, 80);
 }
 
 SIMULATION_TEST_F(Resync, ALongBacklogSlowsWritersUnlessPaused) {
