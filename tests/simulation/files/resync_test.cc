@@ -266,7 +266,8 @@ SIMULATION_TEST_F(Resync, WritersStoreTinyCopiesAlsoOnSlowDisks) {
   for (int round = 0; round < 20; ++round)
     co_await put_files(40, 1000, kTwoMirrors, fmt::format("{}-", round));
   const ShardStatus status = co_await get_counters();
-  EXPECT_LT(status.counts.stale_file_count + status.statistics.completed_task_count, 80);
+  EXPECT_LT(status.counts.stale_file_count + status.statistics.completed_task_count,
+            status.counts.file_count / 4);
 }
 
 SIMULATION_TEST_F(Resync, ALongBacklogSlowsWritersUnlessPaused) {
