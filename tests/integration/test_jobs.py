@@ -47,7 +47,7 @@ def test_job_waits_for_its_checkpoint_without_a_key(start_cluster: Callable[...,
     for name in ("run/step/a.nc", "run/b.nc", "private"):
         (root / name).write_bytes(b"x" * 100_000)
     (root / "private").chmod(0o600)
-    result = run_as_user("resync", "wait", "run", "--timeout", "0.3s", exit_code=1)
+    result = run_as_user("resync", "wait", "run", "--timeout", "2s", exit_code=1)
     assert b"not yet protected" in result.stderr
     cluster.run("resync", "resume")
     rows = parse_json_lines(run_as_user("--json", "resync", "wait", "run").stdout)
@@ -69,7 +69,7 @@ def test_job_waits_for_its_checkpoint_without_a_key(start_cluster: Callable[...,
     rows = parse_json_lines(run_as_user("--json", "resync", "wait", "scratch", exit_code=3).stdout)
     assert sorted(row["path"] for row in rows) == ["/scratch/closed", "/scratch/single"]
     cluster.run_local("kill", "storage-0")
-    run_as_user("resync", "wait", "run", "--timeout", "0.3s", exit_code=1)
+    run_as_user("resync", "wait", "run", "--timeout", "2s", exit_code=1)
 
 
 def test_permission_errors_name_the_path_and_the_permission(

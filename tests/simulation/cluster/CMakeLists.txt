@@ -45,9 +45,12 @@ foreach(first_seed RANGE 1 400 50)
 endforeach()
 
 # Runs seeds with a planted bug until a checker reports `failure_regex`. The remaining arguments go to the runner.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS planted_seeds.txt)
 function(ridge_add_planted_bug_test name failure_regex)
+  file(STRINGS planted_seeds.txt first_seed_option REGEX "^${name} ")
+  string(REPLACE "${name} " "--first-seed=" first_seed_option "${first_seed_option}")
   add_test(NAME planted_bug_${name} COMMAND ${simulate} --jobs 2 --seed-count 3000 --bug ${name}
-                                            --expect-failure "${failure_regex}" ${ARGN})
+                                            --expect-failure "${failure_regex}" ${first_seed_option} ${ARGN})
   set_tests_properties(planted_bug_${name} PROPERTIES PROCESSORS 2 LABELS planted_bugs)
 endfunction()
 
@@ -245,7 +248,7 @@ ridge_add_planted_bug_test(kernel-keeps-recalled-attributes "stale cache" --moun
 ridge_add_planted_bug_test(kernel-uses-recalled-names "stale cache" --mounts)
 ridge_add_planted_bug_test(late-reply-keeps-timeout "stale cache" --mounts)
 ridge_add_planted_bug_test(rename-of-leased-name-wins-twice "two winners" --mounts)
-ridge_add_planted_bug_test(link-lowers-kernel-size "stale size" --mounts --first-seed 3800)
+ridge_add_planted_bug_test(link-lowers-kernel-size "stale size" --mounts)
 ridge_add_planted_bug_test(mapping-ends-before-fstat-size "stale size" --mounts)
 ridge_add_planted_bug_test(moved-directory-keeps-node "stale path" --mounts)
 ridge_add_planted_bug_test(paused-mount-keeps-pages "stale page" --mounts)
