@@ -22,6 +22,16 @@ A store of a billion files must convert each run after hours and expire it after
 - The first workload read a directory's other files once one had expired, and never met an expiry: on one shard it is a single transaction. Files whose name is on another shard, and slow metadata disks, find `expiry-ignores-read` in the second seed.
 - No workload found a planted bug that omits the path from an expiry, because the rename is slower than the expiry. Only `tree-step-ignores-path` tests that mechanism.
 
+## Bugs that a tester found
+
+| Bug | Cause | Fix, and the rejected options |
+| --- | --- | --- |
+| A tree left a rule for 14 s and returned. With a delay of 30 s, its file expired 9.9 s later | A use time was reset only when a visit saw a new rule id, and no visit saw the tree outside | Entry tokens, which the expiry's transaction compares. A walk after each move out would still miss a tree that returns before the visit. A walk that records uses would race with the expiry. The cost is one key for each directory that moves while rules exist, and a reset for a move within one rule |
+| A mirror was deleted after `lifecycle remove` had returned | The rule was checked before the read of the remaining blobs, not in the deciding transaction | That transaction checks the rule, the name and the path. The request is root's, because the path check would otherwise need the author's search permission |
+| A killed client blocked expiry for `orphan_retention`, 24 h | The retained opens of an expired session counted as use | They only keep the inode. The session's expiry is the last use, so a client that is paused for longer than the rule's delay can find the name expired |
+
+The cost of these fixes was not measured.
+
 ## Measurements
 
 All ran on one machine with 32 cores at a load of 45 to 100, with the data in memory. Each row alternated its two cases.

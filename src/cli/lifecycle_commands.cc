@@ -83,7 +83,8 @@ Task<RuleDescription> describe_report(Session& session, const LifecycleReport& r
     const Result<std::string> path = co_await session.get_namespace().get_path(failure->inode_id);
     const std::string name = path ? quote_name(*path) : fmt::format("inode {}", failure->inode_id);
     description.fields["last_error"] = fmt::format("{} {}", name, failure->message);
-    description.text += fmt::format("\n  {}: {} {}", format_utc_time(failure->time), name, failure->message);
+    description.text +=
+        fmt::format("; last error at {}: {} {}", format_utc_time(failure->time), name, failure->message);
   }
   co_return description;
 }

@@ -120,6 +120,18 @@ struct GetLifecycleProgressRequest {
   std::vector<uint64_t> rule_ids;
 };
 
+// Returns one step of a path. Fails with kStaleHandle if the directory no longer exists.
+struct GetLifecycleDirectoryRequest {
+  static constexpr MethodId kMethod = 606;
+  static constexpr Role kMinimumRole = Role::kServer;
+  struct Reply {
+    std::optional<Link> link;  // Empty if the directory has no name.
+    uint64_t entry_token = 0;
+  };
+
+  InodeId directory_id{};
+};
+
 // Durably makes the shard apply the present rules to some of its inodes.
 struct QueueLifecycleFilesRequest {
   static constexpr MethodId kMethod = 605;

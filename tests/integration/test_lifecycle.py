@@ -1,6 +1,8 @@
 """Lifecycle rules on real processes."""
 
 import os
+import signal
+import subprocess
 import time
 
 import pytest
@@ -48,6 +50,7 @@ def wait_for_expiry(cluster, *paths):
 
 def wait_for_error(cluster, text, path="/runs"):
     wait_until(lambda: text in (get_rule(cluster, path)["last_error"] or ""), f"the rule reports {text!r}")
+    assert b"\\n" not in cluster.run("lifecycle", "get", f"ridge:{path}").stdout
 
 
 def fill_pool(cluster, pool):
@@ -142,6 +145,89 @@ def test_only_unused_files_expire_and_the_trash_has_them(cluster):
     cluster.run("trash", "restore", "ridge:/runs/unused")
     assert cluster.read_file("/runs/unused") == CONTENTS
     cluster.run("fsck")
+
+
+def test_tree_that_returns_to_its_rule_gets_the_whole_delay(cluster):
+    delay_s = 10
+    names = ("tree", "file", "inner-rule", "hard-link")
+    cluster.run("mkdir", "ridge:/kept", *(f"ridge:/runs/{name}" for name in names))
+    for name in names:
+        cluster.write_file(f"/runs/{name}/file", b"contents")
+    mount = cluster.mount()
+    os.link(mount / "runs/hard-link/file", mount / "runs/other-name")
+    cluster.run("lifecycle", "set", "ridge:/runs", "--expire-after", f"{delay_s}s")
+    start_time = time.monotonic()
+    time.sleep(3)
+    cluster.run("lifecycle", "set", "ridge:/runs/inner-rule", "--expire-after", "1h")
+    moved_paths = ("runs/tree", "runs/file/file", "runs/hard-link")
+    for index, path in enumerate(moved_paths):
+        os.rename(mount / path, mount / f"kept/{index}")
+    entry_time = time.monotonic()
+    if entry_time - start_time >= delay_s - 1:
+        pytest.skip("the files were due before they left the rule")
+    for index, path in enumerate(moved_paths):
+        os.rename(mount / f"kept/{index}", mount / path)
+    cluster.run("lifecycle", "remove", "ridge:/runs/inner-rule")
+    lifetimes_s = {}
+
+    def record_expiries():
+        for name in names:
+            if not os.listdir(mount / "runs" / name):
+                lifetimes_s.setdefault(name, time.monotonic() - entry_time)
+        return len(lifetimes_s) == len(names)
+
+    wait_until(record_expiries, "all files have expired")
+    assert min(lifetimes_s.values()) >= delay_s, lifetimes_s
+    cluster.run("fsck")
+
+
+@pytest.mark.parametrize("command, path", [
+    (("lifecycle", "remove", "ridge:/runs"), "/runs/tree/file"),
+    (("lifecycle", "set", "ridge:/runs", "--convert-after", "1h", "-N", 1), "/runs/tree/file"),
+    (("mv", "ridge:/runs/tree/file", "ridge:/file"), "/file"),
+    (("mv", "ridge:/runs/tree", "ridge:/tree"), "/tree/file"),
+], ids=["removed_rule", "changed_rule", "moved_file", "moved_tree"])
+def test_file_that_has_lost_its_rule_keeps_its_mirrors(cluster, command, path):
+    cluster.run("mkdir", "ridge:/runs/tree")
+    cluster.write_file("/runs/tree/file", CONTENTS)
+    cluster.wait_for_resync()
+    storage_pids = [node["pid"] for name, node in cluster.list_nodes().items() if name.startswith("storage")]
+    # The pause extends the read of the remaining blobs, as a large file or a slow disk does.
+    for pid in storage_pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        cluster.run("lifecycle", "set", "ridge:/runs", "--convert-after", "0s", "-N", 1)
+        wait_until(lambda: get_rule(cluster)["unconverted_file_count"] == 1, "the rule has found the file")
+        time.sleep(1)
+        cluster.run(*command)
+        assert list_pools(cluster, path) == ["flash", "flash"]
+    finally:
+        for pid in storage_pids:
+            os.kill(pid, signal.SIGCONT)
+    time.sleep(4)
+    assert list_pools(cluster, path) == ["flash", "flash"]
+
+
+@pytest.mark.slow
+def test_files_of_an_expired_session_expire_and_stay_readable(cluster):
+    for name in ("leased", "open"):
+        cluster.write_file(f"/runs/{name}", CONTENTS)
+    mount = cluster.mount("-o", "leases")
+    mount_pid = int(subprocess.check_output(["pgrep", "-of", f"mount .*{mount}"]))
+    # Another process holds the file, because each exec in this one would flush it through the paused mount.
+    script = 'exec 3< "$0"; echo; read line; cat <&3'
+    with subprocess.Popen(["sh", "-c", script, mount / "runs/open"], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, bufsize=0) as reader:
+        assert reader.stdout.read(1) == b"\n"
+        os.stat(mount / "runs/leased")
+        os.kill(mount_pid, signal.SIGSTOP)
+        try:
+            cluster.run("lifecycle", "set", "ridge:/runs", "--expire-after", "3s")
+            wait_until(lambda: get_rule(cluster)["expired_file_count"] == 2, "both files have expired",
+                       timeout_s=120, interval_s=1)
+        finally:
+            os.kill(mount_pid, signal.SIGCONT)
+        assert reader.communicate(b"\n")[0] == CONTENTS
 
 
 def test_rule_has_only_the_permissions_of_its_author(cluster):

@@ -134,11 +134,13 @@ void FileStore::delete_file(Transaction& transaction, Inode& inode) {
   }
 }
 
-Task<Status> FileStore::change_mirrors(ChangeMirrorsRequest request) {
+Task<Status> FileStore::change_mirrors(ChangeMirrorsRequest request,
+                                       std::function<Status(Transaction&)> check_precondition) {
   const Identity& identity = implementation_->state->shard.get_internal_identity();
   while (true) {
-    RIDGE_CO_ASSIGN(const ChangeMirrorsReply reply,
-                    co_await implementation_->mirror_service.change_mirrors(identity, request));
+    RIDGE_CO_ASSIGN(
+        const ChangeMirrorsReply reply,
+        co_await implementation_->mirror_service.change_mirrors_if(identity, request, check_precondition));
     if (!reply.is_pending) co_return {};
   }
 }

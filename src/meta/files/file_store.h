@@ -48,7 +48,9 @@ class FileStore {
   void delete_file(Transaction& transaction, Inode& inode);
 
   // Serves a request of the leader itself, outside any transaction. The reply is not pending.
-  Task<Status> change_mirrors(ChangeMirrorsRequest request);
+  // `check_precondition` runs in the deciding transaction, and its error refuses the change.
+  Task<Status> change_mirrors(ChangeMirrorsRequest request,
+                              std::function<Status(Transaction&)> check_precondition);
 
   // Returns up to `limit` normalized chunks from the start of the file. It stops early at a few MiB.
   std::vector<Chunk> list_chunks(Transaction& transaction, const Inode& inode, size_t limit);

@@ -13,6 +13,10 @@ constexpr Duration kMinBatchDelay = kMaxClockStep + RuleResolver::kCacheLifetime
 constexpr Duration kMaxBatchDelay = 2min;
 constexpr size_t kMaxQueuedGroupCount = 65536;
 
+struct EntryTokenRecord {
+  uint64_t token = 0;
+};
+
 template <typename... Components>
 std::string make_lifecycle_key(ExtendedKey kind, Components... components) {
   return make_key(KeyPrefix::kExtended, kind, components...);
@@ -20,6 +24,10 @@ std::string make_lifecycle_key(ExtendedKey kind, Components... components) {
 
 std::string make_queue_key(LifecycleQueue queue, LifecycleQueueEntry entry) {
   return make_lifecycle_key(ExtendedKey::kLifecycleQueue, queue, entry.time.count(), entry.group_id);
+}
+
+std::string make_entry_token_key(InodeId directory_id) {
+  return make_lifecycle_key(ExtendedKey::kLifecycleState, directory_id);
 }
 
 LifecycleIndex::State load_state(Transaction& transaction) {
@@ -175,7 +183,7 @@ std::vector<std::string> LifecycleIndex::check_group(Transaction& transaction, I
   std::vector<std::string> violations;
   for (const TrackedFile& file : group.files) {
     if ((file.conversion_rule_id != 0 && !has_conversion_entry) ||
-        (!file.expiry_rule_ids.empty() && !has_expiry_entry)) {
+        (!file.expiry_scope_ids.empty() && !has_expiry_entry)) {
       violations.push_back(fmt::format("inode {} has a lifecycle rule, but is not in that rule's queue",
                                        get_group_inode(group_id, file.offset)));
     }
@@ -195,9 +203,27 @@ void LifecycleIndex::queue_walk(Transaction& transaction, InodeId directory_id, 
   walk_queued_.notify_all();
 }
 
-void LifecycleIndex::record_tree_move(Transaction& transaction, InodeId directory_id) {
-  if (!table_.rules.empty() && !RIDGE_IS_BUG_PLANTED("rule-misses-moved-tree"))
+void LifecycleIndex::record_tree_move(Transaction& transaction, InodeId directory_id, bool has_new_parent) {
+  if (table_.rules.empty()) return;
+  if (has_new_parent && !RIDGE_IS_BUG_PLANTED("returning-tree-keeps-use-times"))
+    replace_entry_token(transaction, directory_id);
+  if (!RIDGE_IS_BUG_PLANTED("rule-misses-moved-tree"))
     queue_walk(transaction, directory_id, /*follows_change=*/false);
+}
+
+uint64_t LifecycleIndex::load_entry_token(Transaction& transaction, InodeId directory_id) const {
+  if (table_.last_rule_id == 0) return 0;
+  return load_record<EntryTokenRecord>(transaction, make_entry_token_key(directory_id))
+      .value_or(EntryTokenRecord())
+      .token;
+}
+
+void LifecycleIndex::replace_entry_token(Transaction& transaction, InodeId directory_id) {
+  transaction.put(make_entry_token_key(directory_id), encode(EntryTokenRecord{get_runtime().get_random()()}));
+}
+
+void LifecycleIndex::erase_entry_token(Transaction& transaction, InodeId directory_id) const {
+  if (load_entry_token(transaction, directory_id) != 0) transaction.erase(make_entry_token_key(directory_id));
 }
 
 LifecycleProgress LifecycleIndex::get_progress(uint64_t rule_id) const {

@@ -20,7 +20,7 @@ struct TrackedFile {
   uint32_t offset = 0;   // In its group.
   WallTime change_time;  // Of the inode. Another value means that the file was used.
   RunTime use_time{};    // Not before its last use, apart from those in the FileUseTable.
-  absl::InlinedVector<uint64_t, 1> expiry_rule_ids;
+  absl::InlinedVector<uint64_t, 1> expiry_scope_ids;  // get_scope_id() of its names with an expiry.
   Generation data_generation = 0;
   RunTime write_time{};  // Of `data_generation`.
   uint64_t conversion_rule_id = 0;
@@ -97,7 +97,12 @@ class LifecycleIndex {
   static std::vector<std::string> check_group(Transaction& transaction, InodeGroupId group_id);
 
   void queue_walk(Transaction& transaction, InodeId directory_id, bool follows_change);
-  void record_tree_move(Transaction& transaction, InodeId directory_id);
+  void record_tree_move(Transaction& transaction, InodeId directory_id, bool has_new_parent);
+  // A directory's entry token is random, and changes whenever its tree may leave or enter a rule: when it
+  // gets a new parent, or a rule of its own. It is zero before that. The directory's shard stores it.
+  uint64_t load_entry_token(Transaction& transaction, InodeId directory_id) const;
+  static void replace_entry_token(Transaction& transaction, InodeId directory_id);
+  void erase_entry_token(Transaction& transaction, InodeId directory_id) const;
   static std::string make_walk_key(InodeId directory_id);
   Condition& get_walk_condition() { return walk_queued_; }
 

@@ -7,6 +7,7 @@
 #include "layout/writable_space.h"
 #include "meta/files/resync/resync_queue.h"
 #include "meta/lifecycle/lifecycle_index.h"
+#include "meta/namespace/operations.h"
 #include "meta/records.h"
 
 namespace ridge {
@@ -145,8 +146,18 @@ Task<Result<uint64_t>> RuleConverter::check_space(FileLayout layout, ConversionP
   co_return permit_count;
 }
 
-Task<Status> RuleConverter::convert_file(InodeId inode_id, Generation generation, LifecycleRule rule,
+Task<Status> RuleConverter::convert_file(InodeId inode_id, Generation generation, Link link,
+                                         std::vector<PathStep> path, LifecycleRule rule,
                                          std::function<bool()> is_current, StallObserver observer) {
+  // The author needs no search permission, so the request is root's, and `check_step` checks the owner.
+  RequestHeader header;
+  if (!RIDGE_IS_BUG_PLANTED("release-ignores-rule")) header.credentials.assumed_path = path;
+  const auto check_step = [&](Transaction& transaction) -> Status {
+    if (RIDGE_IS_BUG_PLANTED("release-ignores-rule")) return {};
+    RIDGE_ASSIGN(const Inode inode, load_unlocked_inode(shard_, transaction, inode_id));
+    if (!is_current() || std::ranges::count(inode.links, link) == 0) return make_interrupted_error();
+    return check_owner({rule.author}, inode);
+  };
   std::optional<Semaphore::Permit> permit;
   TimePoint stall_time = get_time() + kStallTimeout;
   for (Backoff backoff(10ms, 500ms);;) {
@@ -175,7 +186,8 @@ Task<Status> RuleConverter::convert_file(InodeId inode_id, Generation generation
     if (is_ready) {
       // The deciding transaction refuses a removal unless all other mirrors are in sync and readable.
       step.expected_mirrors = get_mirror_set(layout);
-      status = co_await services_.files.change_mirrors({{rule.author}, inode_id, step});
+      co_await services_.ancestor_copies.load_long_path(path);
+      status = co_await services_.files.change_mirrors({header, inode_id, step}, check_step);
     }
     if (!is_ready || status.has_error_code(ErrorCode::kBusy)) {
       if (!status && get_time() >= stall_time) {

@@ -21,10 +21,11 @@ class RuleConverter {
 
   explicit RuleConverter(Namespace& services);
 
-  // Waits for its turn, and for resync. Returns kInterrupted if the file is changed or removed, or if
-  // `is_current` fails, which it asks before each step. The mirrors that it has added then stay.
-  Task<Status> convert_file(InodeId inode_id, Generation generation, LifecycleRule rule,
-                            std::function<bool()> is_current, StallObserver observer);
+  // Waits for its turn, and for resync. `path` leads to `link.directory_id`. Returns kInterrupted if the file
+  // is changed or loses `link`, or if `is_current` fails, and kStalePath if `path` changes. The transaction
+  // of each step checks `link`, `path` and `is_current`. The mirrors that it has added then stay.
+  Task<Status> convert_file(InodeId inode_id, Generation generation, Link link, std::vector<PathStep> path,
+                            LifecycleRule rule, std::function<bool()> is_current, StallObserver observer);
 
  private:
   struct TrashSize {

@@ -22,15 +22,23 @@ Task<Status> plan_expiry(Namespace& services, InodeId inode_id, const Link& link
 
 // `rule` is the one that covers the name now. The caller removes the name if this succeeds.
 Status decide_expiry(Namespace& services, RequestContext& context, InodeId inode_id,
-                     const LifecycleRule& rule) {
+                     const LifecycleRule& rule, const DirectoryPath& steps) {
   LifecycleIndex& index = services.shard.get_lifecycle();
   RIDGE_ASSIGN(const Inode inode, services.shard.get_inodes().load_file(context.transaction, inode_id));
   const InodeGroupId group_id = get_inode_group(inode_id);
   LifecycleGroup group = LifecycleIndex::load_group(context.transaction, group_id);
   const TrackedFile* file = group.find_file(get_group_offset(inode_id));
-  if (file == nullptr || std::ranges::count(file->expiry_rule_ids, rule.id) == 0 ||
-      services.lifetime.may_lack_links() || index.get_state().is_restored)
+  if (file == nullptr || services.lifetime.may_lack_links() || index.get_state().is_restored)
     return make_not_due_error();
+  ResolvedPath path{steps};
+  for (const PathStep& step : steps)
+    path.entry_tokens.push_back(
+        services.ancestor_copies.get_entry_token(context.transaction, step.directory_id));
+  if (std::ranges::count(file->expiry_scope_ids, get_scope_id(rule, path)) == 0) {
+    // A new rule changes an entry token without an invalidation, so the copy may be the outdated side.
+    services.ancestor_copies.drop_all_copies();
+    return make_not_due_error();
+  }
   const bool is_used = file->change_time != inode.change_time || index.get_uses().has_use(inode_id) ||
                        is_file_in_use(services, inode_id) ||
                        get_expiry_time(index, *file, rule) > index.get_run_time();
@@ -55,7 +63,8 @@ RunTime get_expiry_time(const LifecycleIndex& index, const TrackedFile& file, co
 }
 
 bool is_file_in_use(Namespace& services, InodeId inode_id) {
-  return services.lifetime.may_be_open(inode_id) || services.shard.get_leases().allows_leased_open(inode_id);
+  return services.lifetime.may_be_open_in_live_session(inode_id) ||
+         services.shard.get_leases().allows_leased_open(inode_id);
 }
 
 Task<Status> expire_link(Namespace& services, const RuleResolver& resolver, InodeId inode_id, Link link,
@@ -69,7 +78,7 @@ Task<Status> expire_link(Namespace& services, const RuleResolver& resolver, Inod
     const LifecycleRule* present_rule = resolver.find_rule(path);
     if (present_rule == nullptr || !present_rule->actions.expiry_delay || present_rule->author != rule.author)
       return make_not_due_error();
-    RIDGE_TRY(decide_expiry(services, context, inode_id, *present_rule));
+    RIDGE_TRY(decide_expiry(services, context, inode_id, *present_rule, path));
     return std::string();
   };
   const Result<std::string> result = co_await services.coordinator.run(

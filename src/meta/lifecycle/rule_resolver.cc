@@ -3,11 +3,17 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "meta/lifecycle/lifecycle_index.h"
-#include "protocol/namespace_messages.h"
 
 namespace ridge {
 
-Task<Result<DirectoryPath>> RuleResolver::find_cached_path(InodeId directory_id) {
+uint64_t get_scope_id(const LifecycleRule& rule, const ResolvedPath& path) {
+  uint64_t scope_id = rule.id;
+  for (size_t index = path.steps.size() - 1; path.steps.at(index).directory_id != rule.directory_id; --index)
+    scope_id ^= path.entry_tokens[index];
+  return scope_id;
+}
+
+Task<Result<ResolvedPath>> RuleResolver::find_cached_path(InodeId directory_id) {
   if (get_time() >= cache_end_time_) {
     cached_slots_ = std::make_shared<SlotMap>();
     cache_end_time_ = get_time() + kCacheLifetime;
@@ -16,23 +22,20 @@ Task<Result<DirectoryPath>> RuleResolver::find_cached_path(InodeId directory_id)
 }
 
 Task<Result<DirectoryPath>> RuleResolver::find_path(InodeId directory_id) {
-  return read_path(std::make_shared<SlotMap>(), directory_id);
+  RIDGE_CO_ASSIGN(ResolvedPath path, co_await read_path(std::make_shared<SlotMap>(), directory_id));
+  co_return std::move(path.steps);
 }
 
 Task<> RuleResolver::fill_slot(InodeId directory_id, std::shared_ptr<Slot> slot) {
-  Result<GetLinksReply> reply = co_await shard_.get_connection().call_shard(
-      get_shard_id(directory_id), GetLinksRequest{.inode_id = directory_id});
-  if (reply)
-    slot->links = std::move(reply->links);
-  else if (reply.has_error_code(ErrorCode::kStaleHandle))
-    slot->links = std::vector<Link>();
-  else
-    slot->links = reply.error();
+  slot->directory = co_await shard_.get_connection().call_shard(get_shard_id(directory_id),
+                                                                GetLifecycleDirectoryRequest{directory_id});
+  if (slot->directory.has_error_code(ErrorCode::kStaleHandle))
+    slot->directory = GetLifecycleDirectoryRequest::Reply();
   slot->fetch_finished.set();
 }
 
-Task<Result<DirectoryPath>> RuleResolver::read_path(std::shared_ptr<SlotMap> slots, InodeId directory_id) {
-  DirectoryPath path;
+Task<Result<ResolvedPath>> RuleResolver::read_path(std::shared_ptr<SlotMap> slots, InodeId directory_id) {
+  ResolvedPath path;
   for (absl::flat_hash_set<InodeId> visited_ids; directory_id != kRootInode;) {
     // Reads at different times can show a cycle that never existed.
     if (!visited_ids.insert(directory_id).second)
@@ -42,14 +45,18 @@ Task<Result<DirectoryPath>> RuleResolver::read_path(std::shared_ptr<SlotMap> slo
     const std::shared_ptr<Slot> slot = entry->second;
     if (is_new) tasks_.spawn(fill_slot(directory_id, slot));
     co_await slot->fetch_finished.wait();
-    RIDGE_CO_TRY(slot->links);
+    RIDGE_CO_TRY(slot->directory);
+    const auto& [link, entry_token] = *slot->directory;
     // An ancestor is removed only after a move, which makes the rules visit the moved tree again.
-    if (slot->links->empty()) co_return DirectoryPath();
-    path.push_back({directory_id, slot->links->front().name});
-    directory_id = slot->links->front().directory_id;
+    if (!link) co_return ResolvedPath();
+    path.steps.push_back({directory_id, link->name});
+    path.entry_tokens.push_back(entry_token);
+    directory_id = link->directory_id;
   }
-  path.push_back({kRootInode});
-  std::ranges::reverse(path);
+  path.steps.push_back({kRootInode});
+  path.entry_tokens.push_back(0);
+  std::ranges::reverse(path.steps);
+  std::ranges::reverse(path.entry_tokens);
   co_return path;
 }
 

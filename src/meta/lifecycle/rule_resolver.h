@@ -12,6 +12,14 @@ namespace ridge {
 // The directories from the root to some directory, as for Credentials::assumed_path.
 using DirectoryPath = std::vector<PathStep>;
 
+struct ResolvedPath {
+  DirectoryPath steps;
+  std::vector<uint64_t> entry_tokens;  // Parallel to `steps`.
+};
+
+// Identifies one continuous period in which the last directory of `path` is covered by `rule`.
+uint64_t get_scope_id(const LifecycleRule& rule, const ResolvedPath& path);
+
 // Finds the rule that covers a directory, by reading its ancestors.
 class RuleResolver {
  public:
@@ -20,7 +28,7 @@ class RuleResolver {
   explicit RuleResolver(Shard& shard) : shard_(shard) {}
 
   // Each step is at most kCacheLifetime old. The path is empty if the directory no longer exists.
-  Task<Result<DirectoryPath>> find_cached_path(InodeId directory_id);
+  Task<Result<ResolvedPath>> find_cached_path(InodeId directory_id);
   // The same without the cache.
   Task<Result<DirectoryPath>> find_path(InodeId directory_id);
   // Returns the rule of the innermost directory that has one, or null. It is valid until the caller suspends.
@@ -28,12 +36,12 @@ class RuleResolver {
 
  private:
   struct Slot {
-    Result<std::vector<Link>> links;
+    Result<GetLifecycleDirectoryRequest::Reply> directory;
     Event fetch_finished;
   };
   using SlotMap = absl::flat_hash_map<InodeId, std::shared_ptr<Slot>>;
 
-  Task<Result<DirectoryPath>> read_path(std::shared_ptr<SlotMap> slots, InodeId directory_id);
+  Task<Result<ResolvedPath>> read_path(std::shared_ptr<SlotMap> slots, InodeId directory_id);
   Task<> fill_slot(InodeId directory_id, std::shared_ptr<Slot> slot);
 
   Shard& shard_;

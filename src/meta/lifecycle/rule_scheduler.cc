@@ -21,7 +21,7 @@ constexpr int kVisitIntervalDivisor = 32;
 // True if a later attempt needs no operator.
 bool is_transient_failure(ErrorCode code) {
   return code == ErrorCode::kInterrupted || code == ErrorCode::kStaleHandle || code == ErrorCode::kNotFound ||
-         code == ErrorCode::kConflict;
+         code == ErrorCode::kConflict || code == ErrorCode::kStalePath;
 }
 
 }  // namespace
@@ -50,16 +50,18 @@ class RuleScheduler::GroupUpdate {
  private:
   void add_file(const Inode& inode, const TrackedFile* old_file) {
     TrackedFile file = old_file != nullptr ? *old_file : TrackedFile{get_group_offset(inode.id)};
-    const auto old_rule_ids = std::exchange(file.expiry_rule_ids, {});
+    const auto old_scope_ids = std::exchange(file.expiry_scope_ids, {});
     if (std::exchange(file.change_time, inode.change_time) != inode.change_time) file.use_time = now_;
     const Link* conversion_link = nullptr;
     for (const Link& link : inode.links) {
       const LifecycleRule* rule = find_rule(link);
       if (rule == nullptr) continue;
       if (rule->actions.conversion && conversion_link == nullptr) conversion_link = &link;
-      if (!rule->actions.expiry_delay || std::ranges::count(file.expiry_rule_ids, rule->id) > 0) continue;
-      file.expiry_rule_ids.push_back(rule->id);
-      if (std::ranges::count(old_rule_ids, rule->id) == 0) file.use_time = now_;
+      if (!rule->actions.expiry_delay) continue;
+      const uint64_t scope_id = get_scope_id(*rule, paths_.at(link.directory_id));
+      if (std::ranges::count(file.expiry_scope_ids, scope_id) > 0) continue;
+      file.expiry_scope_ids.push_back(scope_id);
+      if (std::ranges::count(old_scope_ids, scope_id) == 0) file.use_time = now_;
     }
     const uint64_t failed_rule_id = std::exchange(file.failed_rule_id, 0);
     const auto keep_failure = [&](const LifecycleRule& rule) {
@@ -73,12 +75,12 @@ class RuleScheduler::GroupUpdate {
       if (rule != nullptr && rule->actions.expiry_delay && schedule_expiry(inode, link, *rule, file))
         keep_failure(*rule);
     }
-    if (file.conversion_rule_id != 0 || !file.expiry_rule_ids.empty())
+    if (file.conversion_rule_id != 0 || !file.expiry_scope_ids.empty())
       new_group_.files.push_back(std::move(file));
   }
 
   const LifecycleRule* find_rule(const Link& link) const {
-    return owner_.resolver_.find_rule(paths_.at(link.directory_id));
+    return owner_.resolver_.find_rule(paths_.at(link.directory_id).steps);
   }
 
   // These two return true if the action is due.
@@ -129,7 +131,7 @@ class RuleScheduler::GroupUpdate {
 
   void add_action(const Inode& inode, const Link& link, const LifecycleRule& rule) {
     actions_.push_back(
-        {inode.id, inode.contents.layout.data_generation, link, paths_.at(link.directory_id), rule});
+        {inode.id, inode.contents.layout.data_generation, link, paths_.at(link.directory_id).steps, rule});
   }
 
   RuleScheduler& owner_;
@@ -258,12 +260,12 @@ Task<std::vector<RuleScheduler::DueAction>> RuleScheduler::update_group(InodeGro
         co_return actions;
       }
     }
-    std::vector<Task<Result<DirectoryPath>>> lookups;
+    std::vector<Task<Result<ResolvedPath>>> lookups;
     for (const InodeId directory_id : directory_ids)
       lookups.push_back(resolver_.find_cached_path(directory_id));
-    std::vector<Result<DirectoryPath>> results = co_await when_all(std::move(lookups));
+    std::vector<Result<ResolvedPath>> results = co_await when_all(std::move(lookups));
     for (size_t index = 0; const InodeId directory_id : directory_ids) {
-      if (Result<DirectoryPath>& path = results[index++]) paths[directory_id] = std::move(*path);
+      if (Result<ResolvedPath>& path = results[index++]) paths[directory_id] = std::move(*path);
     }
     if (std::ranges::all_of(results, [](const auto& path) { return path.has_value(); })) continue;
     paths.clear();
@@ -295,8 +297,8 @@ Task<> RuleScheduler::run_action(LifecycleQueue queue, DueAction action) {
     return rule != nullptr && encode(*rule) == encoded_rule;
   };
   const auto report_failure = [&](const Error& error) { set_failure(action, "converted", error); };
-  const Status status = co_await converter_.convert_file(action.inode_id, action.generation, action.rule,
-                                                         is_current, report_failure);
+  const Status status = co_await converter_.convert_file(
+      action.inode_id, action.generation, action.link, action.path, action.rule, is_current, report_failure);
   if (!status && !is_transient_failure(status.error().code)) report_failure(status.error());
 }
 

@@ -25,7 +25,7 @@ class RuleScheduler {
     DirectoryPath path;  // To `link.directory_id`.
     LifecycleRule rule;
   };
-  using PathMap = absl::btree_map<InodeId, DirectoryPath>;
+  using PathMap = absl::btree_map<InodeId, ResolvedPath>;
   class GroupUpdate;
 
   Task<> run_clock();

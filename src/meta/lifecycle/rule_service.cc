@@ -3,6 +3,7 @@
 #include "cluster/all_shards.h"
 #include "layout/pools.h"
 #include "meta/audit_scope.h"
+#include "meta/intent_locks.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
 #include "meta/records.h"
@@ -81,6 +82,7 @@ void LifecycleRuleService::add_handlers(RpcService& service) {
   service.add_handler(this, &LifecycleRuleService::get_table);
   service.add_handler(this, &LifecycleRuleService::handle_refresh);
   service.add_handler(this, &LifecycleRuleService::get_progress);
+  service.add_handler(this, &LifecycleRuleService::get_directory);
   service.add_handler(this, &LifecycleRuleService::queue_files);
 }
 
@@ -88,6 +90,14 @@ void LifecycleRuleService::put_table(Transaction& transaction, LifecycleRuleTabl
   // After an override of kLifecycleShard, the files of this shard may still have the discarded rules.
   table.last_rule_id = std::max(table.last_rule_id, index_.get_table().last_rule_id);
   if (table.last_rule_id == 0) return;
+  for (const LifecycleRule& rule : table.rules) {
+    if (index_.find_rule(rule.directory_id) == nullptr &&
+        get_shard_id(rule.directory_id) == shard_.get_id() &&
+        shard_.get_inodes().load(transaction, rule.directory_id))
+      LifecycleIndex::replace_entry_token(transaction, rule.directory_id);
+  }
+  // The entry token of an inner rule's directory counts again after that rule's removal.
+  if (table.rules.size() < index_.get_table().rules.size()) services_.ancestor_copies.drop_all_copies();
   index_.put_table(transaction, std::move(table));
   if (scheduler_) return;
   walker_.emplace(services_, resolver_);
@@ -312,6 +322,19 @@ Task<Result<GetLifecycleProgressRequest::Reply>> LifecycleRuleService::get_progr
     for (const uint64_t rule_id : request.rule_ids) reply.rules.push_back(index_.get_progress(rule_id));
     return reply;
   });
+}
+
+Task<Result<GetLifecycleDirectoryRequest::Reply>> LifecycleRuleService::get_directory(
+    const Identity& identity, GetLifecycleDirectoryRequest request) {
+  using Reply = GetLifecycleDirectoryRequest::Reply;
+  const InodeId directory_id = request.directory_id;
+  co_return co_await shard_.run_read<Reply>(
+      identity, {}, directory_id, [&](RequestContext& context) -> Result<Reply> {
+        RIDGE_TRY(shard_.get_intent_locks().check_inode(directory_id));
+        RIDGE_ASSIGN(const Inode inode, shard_.get_inodes().load(context.transaction, directory_id));
+        if (inode.links.empty()) return Reply();
+        return Reply{inode.links.front(), index_.load_entry_token(context.transaction, directory_id)};
+      });
 }
 
 Task<Result<EmptyReply>> LifecycleRuleService::queue_files(const Identity& /*identity*/,

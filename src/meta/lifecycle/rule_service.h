@@ -34,6 +34,8 @@ class LifecycleRuleService {
   Task<Result<EmptyReply>> handle_refresh(const Identity& identity, RefreshLifecycleTableRequest request);
   Task<Result<GetLifecycleProgressRequest::Reply>> get_progress(const Identity& identity,
                                                                 GetLifecycleProgressRequest request);
+  Task<Result<GetLifecycleDirectoryRequest::Reply>> get_directory(const Identity& identity,
+                                                                  GetLifecycleDirectoryRequest request);
   Task<Result<EmptyReply>> queue_files(const Identity& identity, QueueLifecycleFilesRequest request);
 
   Namespace& services_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "meta/lifecycle/lifecycle_index.h"
 #include "meta/namespace/namespace.h"
 #include "meta/namespace/planning.h"
 #include "meta/records.h"
@@ -121,6 +122,11 @@ Status AncestorCopies::validate_path(RequestContext& context, std::span<const Pa
   }
   RIDGE_RECORD_BRANCH("assumed path confirmed");
   return {};
+}
+
+uint64_t AncestorCopies::get_entry_token(Transaction& transaction, InodeId directory_id) const {
+  return is_local(directory_id) ? services_.shard.get_lifecycle().load_entry_token(transaction, directory_id)
+                                : slots_.at(directory_id)->copy.value().entry_token;
 }
 
 Task<Result<EmptyReply>> AncestorCopies::handle_invalidate(const Identity& identity,

@@ -25,6 +25,9 @@ class AncestorCopies final : public PathValidator {
 
   // load_path() for a path of the shard itself, which may have over kMaxPathStepCount directories.
   Task<> load_long_path(std::span<const PathStep> path);
+  // Returns LifecycleIndex::load_entry_token() for a directory that validate_path() has confirmed in
+  // `transaction`.
+  uint64_t get_entry_token(Transaction& transaction, InodeId directory_id) const;
   void drop_all_copies() { slots_.clear(); }
   Task<Result<EmptyReply>> handle_invalidate(const Identity& identity, InvalidateDirectoryRequest request);
 

@@ -215,8 +215,11 @@ void apply_link_change(Namespace& services, RequestContext& context, Inode& inod
   if (change.added_link) links.insert(position, *change.added_link);
   if (change.added_link && !was_unnamed) services.files.record_move(inode.id);
   // A walk that is in progress may also miss a directory that is renamed within its parent.
-  if (inode.directory && change.added_link)
-    services.shard.get_lifecycle().record_tree_move(context.transaction, inode.id);
+  if (inode.directory && change.added_link) {
+    services.shard.get_lifecycle().record_tree_move(
+        context.transaction, inode.id,
+        !change.removed_link || change.removed_link->directory_id != change.added_link->directory_id);
+  }
   if (inode.type == FileType::kRegular && was_unnamed != links.empty())
     services.files.count_name_change(inode);
   inode.change_time = context.now;

@@ -6,6 +6,7 @@
 
 #include "base/simulation_hooks.h"
 #include "meta/intent_locks.h"
+#include "meta/lifecycle/lifecycle_index.h"
 #include "meta/records.h"
 
 namespace ridge {
@@ -42,6 +43,7 @@ Task<Result<DirectoryCopy>> DirectoryWatchers::handle_watch(const Identity& iden
     if (blocked_ids_.contains(request.directory_id) && !RIDGE_IS_BUG_PLANTED("watch-during-revocation"))
       return make_pending_change_error(request.directory_id);
     RIDGE_ASSIGN(DirectoryCopy copy, read_directory_copy(shard_, context.transaction, request.directory_id));
+    copy.entry_token = shard_.get_lifecycle().load_entry_token(context.transaction, request.directory_id);
     std::string key = make_watcher_key(request.directory_id);
     WatcherRecord record = load_record<WatcherRecord>(context.transaction, key).value_or(WatcherRecord{});
     if (std::ranges::count(record.watcher_ids, request.watcher_id) > 0) return copy;

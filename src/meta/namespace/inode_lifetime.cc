@@ -234,7 +234,9 @@ void InodeLifetime::release_opens_before(SessionId session_id, TimePoint end_tim
     if (open_time >= end_time) return false;
     opens.erase_open(inode_id, session_id);
     // A report has named any use under the lease. A session that ends may not have sent one.
-    if (!presumed_opens_.has_open(inode_id, session_id) || end_time == TimePoint::max())
+    // The use by an expired session was recorded at its expiry.
+    if ((!presumed_opens_.has_open(inode_id, session_id) || end_time == TimePoint::max()) &&
+        !is_expired(session_id))
       shard_.get_lifecycle().get_uses().record_use(inode_id);
     presumed_opens_.erase_open(inode_id, session_id);
     shard_.get_leases().get_contents().remove_page_lease(inode_id, session_id);
@@ -320,8 +322,8 @@ void InodeLifetime::advance_retention(SessionId session_id) {
   if (retention == retention_end_times_.end()) return;
   std::vector<InodeId> inode_ids;
   if (retention->second <= get_time()) {
-    retention_end_times_.erase(retention);
     release_opens(session_id);
+    retention_end_times_.erase(session_id);
   } else {
     for (const auto& [inode_id, open_time] : open_times_[session_id]) inode_ids.push_back(inode_id);
     std::ranges::sort(inode_ids);
@@ -331,6 +333,17 @@ void InodeLifetime::advance_retention(SessionId session_id) {
 
 bool InodeLifetime::may_be_open(InodeId inode_id) const {
   return !unreported_session_ids_.empty() || shard_.get_opens().is_open(inode_id);
+}
+
+bool InodeLifetime::may_be_open_in_live_session(InodeId inode_id) const {
+  return !unreported_session_ids_.empty() ||
+         std::ranges::any_of(shard_.get_opens().list_sessions(inode_id),
+                             [this](SessionId session_id) { return !is_expired(session_id); });
+}
+
+bool InodeLifetime::is_expired(SessionId session_id) const {
+  return retention_end_times_.contains(session_id) &&
+         shard_.get_sessions().find_active(session_id) == nullptr;
 }
 
 void InodeLifetime::confirm_links() {
@@ -369,6 +382,7 @@ void InodeLifetime::retire_inode(Transaction& transaction, Inode& inode) {
 
 void InodeLifetime::erase_inode(Transaction& transaction, Inode& inode) {
   if (inode.type == FileType::kRegular) files_.delete_file(transaction, inode);
+  if (inode.directory) shard_.get_lifecycle().erase_entry_token(transaction, inode.id);
   erase_xattrs(transaction, inode);
   file_locks_.erase_locks(transaction, inode.id);
   shard_.get_inodes().erase(transaction, inode.id);

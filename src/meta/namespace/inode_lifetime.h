@@ -53,6 +53,8 @@ class InodeLifetime {
   void adopt_orphan(Transaction& transaction, Inode& inode);
   bool is_orphan(InodeId inode_id) const { return orphan_ids_.contains(inode_id); }
   bool may_be_open(InodeId inode_id) const;
+  // The same without the opens that expired sessions retain.
+  bool may_be_open_in_live_session(InodeId inode_id) const;
   // Call it once every entry of this shard's inodes is recorded again after an override.
   void confirm_links();
   bool may_lack_links() const { return may_lack_links_; }
@@ -62,6 +64,7 @@ class InodeLifetime {
   // `open_time` is the latest time at which the open may take place.
   void record_open(SessionId session_id, InodeId inode_id, TimePoint open_time);
   OpenState get_open_state(SessionId session_id, InodeId inode_id) const;
+  bool is_expired(SessionId session_id) const;
   void release_opens_before(SessionId session_id, TimePoint end_time);
   // For an inode that has no name and is not open. Erases it, unless the trash keeps it.
   void retire_inode(Transaction& transaction, Inode& inode);

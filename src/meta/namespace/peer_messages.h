@@ -171,6 +171,7 @@ struct InspectEntryRequest {
 struct DirectoryCopy {
   Link link;  // Empty for the root.
   Permissions permissions;
+  uint64_t entry_token = 0;  // See LifecycleIndex. Only a reply to another shard has it.
 };
 
 // Durably registers `watcher_id`, which then gets an InvalidateDirectoryRequest before the reply becomes

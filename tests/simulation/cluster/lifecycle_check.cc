@@ -41,6 +41,7 @@ class LifecycleCheck {
       tasks.spawn(rewrite_file(fmt::format("rewritten-{}", index)));
       tasks.spawn(use_files(fmt::format("used-{}", index)));
       tasks.spawn(move_trees(fmt::format("moved-{}", index)));
+      tasks.spawn(return_trees(fmt::format("returned-{}", index)));
     }
     if (draw_boolean(0.5)) tasks.spawn(inject_faults(cluster_.get_storage_names()));
     if (draw_boolean(0.6)) tasks.spawn(inject_faults(cluster_.get_meta_names()));
@@ -48,6 +49,7 @@ class LifecycleCheck {
     co_await tasks.join();
     if (testing::Test::HasFailure()) co_return;
     CO_ASSERT_OK(co_await cluster_.wait_until_ready());
+    co_await check_cancelled_release();
     if (draw_boolean(0.6)) co_await check_late_read();
     if (draw_boolean(0.3)) co_await check_restore();
     co_await check_convergence();
@@ -254,6 +256,63 @@ class LifecycleCheck {
       }
       increment_counter("operation: tree moved between rules");
     }
+  }
+
+  // A tree leaves /expiring and returns, at any time until its files are due.
+  Task<> return_trees(std::string name) {
+    for (int index = 0; is_running(); ++index) {
+      const Link inner_link{expiring_id_, fmt::format("{}-{}", name, index)};
+      const Link outer_link{draw_value({kRootInode, kept_id_}), inner_link.name};
+      const InodeId directory_id =
+          co_await make_directory(co_await make_directory(expiring_id_, inner_link.name), "inner");
+      const std::deque<File> files = co_await write_files(directory_id);
+      co_await sleep_for(get_random_duration(2s, kExpiryDelay + 2s));
+      CO_ASSERT_OK(co_await get_names().rename({}, inner_link, outer_link));
+      std::vector<Link> remaining_links;
+      for (const File& file : files) {
+        if (co_await get_names().lookup({}, directory_id, file.link.name))
+          remaining_links.push_back(file.link);
+      }
+      if (draw_boolean(0.5)) co_await sleep_for(get_random_duration(0s, 3s));
+      const TimePoint entry_time = get_time();
+      CO_ASSERT_OK(co_await get_names().rename({}, outer_link, inner_link));
+      co_await sleep_for(kExpiryDelay - 1s);
+      for (const Link& link : remaining_links) {
+        const Result<InodeReply> reply = co_await get_names().lookup({}, directory_id, link.name);
+        EXPECT_TRUE(reply || get_time() - entry_time >= kExpiryDelay)
+            << "early expiry in " << inner_link.name;
+      }
+      increment_counter("operation: tree returned to its rule");
+    }
+  }
+
+  // The file leaves its rule while the deletion of a mirror waits for paused storage servers.
+  Task<> check_cancelled_release() {
+    const InodeId rule_directory_id = co_await make_directory(kRootInode, "cancelled");
+    File file{{co_await make_directory(rule_directory_id, "tree"), "cancelled-file"}};
+    co_await write_file(file);
+    co_await sleep_for(3s);
+    for (const std::string& name : cluster_.get_storage_names()) cluster_.get_host(name).pause();
+    co_await set_rule(rule_directory_id, {LifecycleConversion{0s, Policy{1}}});
+    co_await sleep_for(2s);
+    if (draw_boolean(0.25)) {
+      EXPECT_OK(co_await client_->get_shard_caller().call_mutation(
+          kLifecycleShard, SetLifecycleRuleRequest{{}, rule_directory_id}));
+    } else if (draw_boolean(0.33)) {
+      co_await set_rule(rule_directory_id, {LifecycleConversion{0s, Policy{2}}});
+    } else if (draw_boolean(0.5)) {
+      EXPECT_OK(co_await get_names().rename({}, {rule_directory_id, "tree"}, {kRootInode, "cancelled-tree"}));
+    } else {
+      EXPECT_OK(co_await get_names().rename({}, file.link, {kRootInode, file.link.name}));
+      file.link.directory_id = kRootInode;
+    }
+    const Result<FileLayout> old_layout = co_await fetch_layout(file.link);
+    for (const std::string& name : cluster_.get_storage_names()) cluster_.get_host(name).resume();
+    CO_ASSERT_OK(old_layout);
+    co_await sleep_for(5s);
+    CO_ASSERT_ASSIGN(const FileLayout layout, co_await fetch_layout(file.link));
+    EXPECT_GE(layout.mirrors.size(), old_layout->mirrors.size()) << "mirror deleted without a rule";
+    CO_ASSERT_OK(co_await cluster_.wait_until_ready());
   }
 
   Task<> inject_faults(std::vector<std::string> names) {

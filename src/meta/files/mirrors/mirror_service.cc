@@ -377,6 +377,12 @@ Task<Status> MirrorService::check_split_destination(const Identity& identity,
 
 Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& identity,
                                                                ChangeMirrorsRequest request) {
+  return change_mirrors_if(identity, std::move(request), nullptr);
+}
+
+Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors_if(
+    const Identity& identity, ChangeMirrorsRequest request,
+    std::function<Status(Transaction&)> check_precondition) {
   const MirrorChange& change = request.change;
   const AuditScope audit_scope(state_.shard, identity, request);
   if (!co_await state_.layout_holds.wait_for_release(request.inode_id) ||
@@ -408,7 +414,10 @@ Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors(const Identity& i
   if (change.action != MirrorAction::kSplit || change.is_dry_run) {
     co_return co_await state_.shard.run_mutation<ChangeMirrorsReply>(
         identity, request.header, request.inode_id,
-        [&](RequestContext& context) { return decide_change(context, request, confirmation, nullptr); });
+        [&](RequestContext& context) -> Result<ChangeMirrorsReply> {
+          if (check_precondition) RIDGE_TRY(check_precondition(context.transaction));
+          return decide_change(context, request, confirmation, nullptr);
+        });
   }
   const auto split_mirror = [&](RequestContext& context, Inode& new_inode) -> Result<std::string> {
     RIDGE_ASSIGN(const ChangeMirrorsReply reply, decide_change(context, request, confirmation, &new_inode));

@@ -16,6 +16,9 @@ class MirrorService {
 
   void add_handlers(RpcService& service, InodeCreator& inode_creator);
   Task<Result<ChangeMirrorsReply>> change_mirrors(const Identity& identity, ChangeMirrorsRequest request);
+  // `check_precondition` may be null. It runs in the deciding transaction of any change but a split.
+  Task<Result<ChangeMirrorsReply>> change_mirrors_if(const Identity& identity, ChangeMirrorsRequest request,
+                                                     std::function<Status(Transaction&)> check_precondition);
 
  private:
   struct Confirmation;
