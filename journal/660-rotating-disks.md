@@ -49,3 +49,17 @@ Units of 6 MB would need stripes across files, and so one blob in several record
 The detection was tested only on a model of sysfs.
 
 The first planted bug for the index limit gave clients the last eighth too. 3,000 seeds did not find it, because the resync reserve keeps some entries free as well.
+
+## Index entries for resync
+
+A tester found that the last eighth of the index was too small for resync. Reservations, the deferral budget and the admission of mirrors count bytes, so first copies of 8,000-byte files took
+seven eighths of the entries. With `target_index_size = "64K"`, 951 of 2,560 accepted files with three mirrors kept one copy, and resync never finished.
+
+| Option | Result |
+| --- | --- |
+| Count each missing blob as at least the share of one entry | Exact, but shards would need each pool's share, in three mechanisms. Not built |
+| No limit for resync | Leaves the memory unbounded. Not built |
+| The limit stops clients, and resync may use ten times as many entries | Chosen: it covers the maximum of eight mirrors. The three cases of `test_index_limit.py` failed before and pass now |
+
+Clients now get the whole limit, so a blob's default share is 224 kB. Pending copies above the factor still stall until the limit is raised; `docs/known-issues.md` lists that.
+The simulation's check now sends its puts in batches of 96, because it needs ten times as many.

@@ -63,9 +63,9 @@ uint64_t SpaceBudget::get_index_room(bool is_for_client) {
   const uint64_t index_bytes = configured_index_bytes_ != 0
                                    ? configured_index_bytes_
                                    : std::max(get_capacity() / kCapacityToIndexRatio, kMinDefaultIndexSize);
-  const uint64_t max_count = index_bytes / kIndexEntrySize;
-  const uint64_t client_count = max_count - max_count / 8;
-  return subtract_saturating(is_for_client ? client_count : max_count, index_.get_blobs().size()) *
+  const uint64_t client_count = index_bytes / kIndexEntrySize;
+  const uint64_t max_count = is_for_client ? client_count : client_count * kResyncIndexFactor;
+  return subtract_saturating(max_count, index_.get_blobs().size()) *
          divide_rounding_up(get_capacity(), client_count);
 }
 

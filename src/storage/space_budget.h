@@ -13,6 +13,9 @@ namespace ridge::storage {
 
 inline constexpr uint64_t kMinCapacity = 4 * kMiB;
 inline constexpr uint64_t kMinIndexSize = 64 * kKiB;
+// Resync and repair may grow the index to this multiple of target_index_size. Space reservations count bytes,
+// not index entries, so the factor must exceed kMaxDataMirrorCount.
+inline constexpr uint64_t kResyncIndexFactor = 10;
 
 // Divides the free space of a target. Client writes stop first, then resync writes, and the rest is enough to
 // compact any one segment.
@@ -51,7 +54,7 @@ class SpaceBudget {
   // The same after compaction.
   uint64_t get_available_bytes();
   // The free entries of the index, each as an equal share of the capacity. It limits the three values above.
-  // An eighth of the entries is only for resync.
+  // Resync has kResyncIndexFactor times the entries of clients.
   uint64_t get_index_room(bool is_for_client);
   // The size of the reserve that only resync and compaction may use.
   uint64_t get_resync_reserve();

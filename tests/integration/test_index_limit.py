@@ -6,11 +6,8 @@ Each control reaches the limit of the capacity instead of the limit of the index
 import time
 
 import pytest
-from known_issues import check_outcome, mark_known_issue
 
-
-def list_limits(description, is_deterministic=True):
-    return [pytest.param("index", marks=mark_known_issue(description, is_deterministic)), "capacity"]
+LIMITS = ["index", "capacity"]
 
 
 def start_limited_cluster(start_cluster, limit, storage_count, mirror_count):
@@ -32,11 +29,10 @@ def write_source_files(directory, file_count):
 def check_resync_finishes(cluster):
     cluster.run("resync", "wait", "--timeout", "2m", exit_code=None)
     status = cluster.get_status()
-    print(status["summary"])
-    check_outcome(status["queued_file_count"] + status["stale_file_count"], 0)
+    assert status["queued_file_count"] + status["stale_file_count"] == 0, status["summary"]
 
 
-@pytest.mark.parametrize("limit", list_limits("the reservation for resync ignores the index limit"))
+@pytest.mark.parametrize("limit", LIMITS)
 @pytest.mark.slow
 def test_writes_during_a_pause_are_resynced(start_cluster, tmp_path, limit):
     cluster = start_limited_cluster(start_cluster, limit, storage_count=2, mirror_count=2)
@@ -52,8 +48,7 @@ def test_writes_during_a_pause_are_resynced(start_cluster, tmp_path, limit):
     check_resync_finishes(cluster)
 
 
-@pytest.mark.parametrize("limit", list_limits("the deferral budget ignores the index limit", False))
-@pytest.mark.slow
+@pytest.mark.parametrize("limit", LIMITS)
 def test_burst_is_resynced(start_cluster, tmp_path, limit):
     cluster = start_limited_cluster(start_cluster, limit, storage_count=3, mirror_count=3)
     write_source_files(tmp_path, 4000)
@@ -61,12 +56,35 @@ def test_burst_is_resynced(start_cluster, tmp_path, limit):
     check_resync_finishes(cluster)
 
 
-@pytest.mark.parametrize("limit", list_limits("the admission of new mirrors ignores the index limit"))
+@pytest.mark.parametrize("limit", LIMITS)
 @pytest.mark.slow
 def test_accepted_mirrors_are_resynced(start_cluster, tmp_path, limit):
     cluster = start_limited_cluster(start_cluster, limit, storage_count=3, mirror_count=1)
     write_source_files(tmp_path, 4000)
     cluster.run("cp", "-r", tmp_path, "ridge:/tree")
     result = cluster.run("mirror", "extend", "-r", "ridge:/tree", exit_code=None)
-    print(result.returncode, result.stderr[-300:])
+    assert result.returncode == 0 or b"are available in suitable failure domains" in result.stderr
+    check_resync_finishes(cluster)
+
+
+def test_target_above_its_index_limit_opens_and_accepts_writes_after_an_increase(start_cluster, tmp_path):
+    cluster = start_cluster("--capacity", "1G", storage_count=2)
+    config_path = cluster.directory / "node.toml"
+    config = config_path.read_text()
+
+    def restart_cluster(settings):
+        cluster.run_local("down")
+        config_path.write_text(settings + config)
+        cluster.run_local("up")
+
+    restart_cluster('media = "flash"\n')
+    cluster.run("policy", "set", "ridge:/", "-N", 2)
+    write_source_files(tmp_path, 2500)  # 64 KiB hold 1,872 entries.
+    cluster.run("cp", "-r", tmp_path, "ridge:/tree")
+    check_resync_finishes(cluster)
+    restart_cluster('media = "disk"\ntarget_index_size = "64K"\n')
+    assert cluster.run("cat", "ridge:/tree/0").stdout == b"x" * 8000
+    assert b"no space" in cluster.run("cp", tmp_path / "0", "ridge:/rejected", exit_code=None).stderr
+    restart_cluster('media = "disk"\ntarget_index_size = "128K"\n')
+    cluster.run("cp", tmp_path / "0", "ridge:/accepted")
     check_resync_finishes(cluster)

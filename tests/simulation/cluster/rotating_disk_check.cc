@@ -100,17 +100,27 @@ class RotatingTargetCheck {
         << "starved scrub";
   }
 
+  Task<> record_put_error(uint64_t index, IoClass io_class, Bytes contents, Status& last_error) {
+    const Status status = co_await put_blob(index, io_class, std::move(contents));
+    if (!status) last_error = status;
+  }
+
   Task<> check_index_limit() {
     const Bytes contents = contents_.slice(0, 1);
     uint64_t blob_count = kBlobCount;
     for (const IoClass io_class : {IoClass::kClient, IoClass::kResync}) {
-      const uint64_t start_count = blob_count;
+      const uint64_t start_count = store_->get_status().blob_count;
+      const uint64_t max_count =
+          storage::kMinIndexSize / 24 * (io_class == IoClass::kClient ? 1 : storage::kResyncIndexFactor);
       Status status;
-      while (blob_count < storage::kMinIndexSize / 24 &&
-             (status = co_await put_blob(blob_count, io_class, contents)))
-        ++blob_count;
+      while (blob_count < max_count && status) {
+        TaskGroup puts;
+        for (uint64_t index = 0; index < kBlobCount; ++index)
+          puts.spawn(record_put_error(blob_count++, io_class, contents, status));
+        co_await puts.join();
+      }
       EXPECT_TRUE(status.has_error_code(ErrorCode::kNoSpace)) << "unbounded index";
-      EXPECT_GT(blob_count, start_count) << "no index entries for redundancy";
+      EXPECT_GT(store_->get_status().blob_count, start_count) << "no index entries for redundancy";
       EXPECT_EQ(store_->get_status().available_bytes, 0U) << "a full index reports free space";
     }
     for (uint64_t index = kBlobCount; index < blob_count; ++index) store_->delete_blob(get_blob_id(index));
