@@ -145,12 +145,13 @@ def test_directory_does_not_move_into_its_descendant(roots, is_moved):
         assert read_descriptor_path(top) == root / "top"
 
 
+@pytest.mark.parametrize("mode", [0o644, 0o4644], ids=oct)
 @pytest.mark.parametrize("removal", ["unlink", "rename"])
-def test_link_succeeds_after_an_unlink_beside_fstat(roots, removal):
+def test_link_succeeds_after_an_unlink_beside_fstat(roots, removal, mode):
     path, link_path, other_path = (roots[0] / name for name in ("file", "link", "other"))
     path.touch()
     # link(2) checks no permission of a set-user-ID file, and so does not fetch its link count again.
-    path.chmod(0o4644)
+    path.chmod(mode)
     with (start_python(FSTAT_LOOP, path) as poller, start_python(FSTAT_LOOP, path) as other_poller,
           open_descriptor(path, os.O_PATH) as descriptor,
           open_descriptor("/proc/self/fd", os.O_PATH) as descriptor_directory):
