@@ -29,6 +29,32 @@ def list_field_values(message: bytes, field_number: int) -> Iterator:
             yield value
 
 
+def parse_write_list(data: bytes) -> Iterator[tuple[bytes, bool]]:
+    """Yields each key, and whether it is written rather than erased."""
+    offset = 0
+    while offset < len(data):
+        key_size, offset = read_varint(data, offset)
+        value_size_plus_one, offset = read_varint(data, offset)
+        yield data[offset:offset + key_size], value_size_plus_one > 0
+        offset += key_size + max(value_size_plus_one - 1, 0)
+
+
+def get_key_kind(shard_id: int, key: bytes) -> str:
+    """Returns the key's prefix, with a suffix if that prefix has several forms of key."""
+    text = key.decode("latin-1")
+    if text[0] == "\xff":
+        return text
+    if shard_id == 0:
+        return f"root:{text[0]}"
+    if text[:2] == "tl" and len(key) > 10:
+        return "tl:inode"
+    if text[:2] == "tD" and key[10] == 1:
+        return "tD:alias"
+    if text[:2] == "u\x01":
+        return "u:user"
+    return text[:2] if text[0] in "tnH" else text[0]
+
+
 class LogReader:
     """Follows the log of a sole voter, whose entries are never replaced. It omits the store's older keys."""
 
@@ -36,6 +62,10 @@ class LogReader:
         self._path = max(cluster_directory.glob("meta-0/thread-0/log/*.log"))
         self._offset = 0
         self._keys: set[tuple[int, bytes]] = set()
+
+    def list_key_kinds(self) -> set[str]:
+        """Returns the kind of each key that a group has after the batches that were read."""
+        return {get_key_kind(shard_id, key) for shard_id, key in self._keys}
 
     def list_key_prefixes(self) -> set[str]:
         """Returns the first byte of each key that a shard has after the batches that were read."""
@@ -66,9 +96,7 @@ class LogReader:
             shard_id = next(list_field_values(group, 1), 0)
             for entry in list_field_values(next(list_field_values(group, 2), b""), 5):
                 end_offset = offset + next(list_field_values(entry, 2), 0)
-                while offset < end_offset:
-                    key_size, offset = read_varint(data, offset)
-                    value_size_plus_one, offset = read_varint(data, offset)
-                    update = self._keys.add if value_size_plus_one else self._keys.discard
-                    update((shard_id, data[offset:offset + key_size]))
-                    offset += key_size + max(value_size_plus_one - 1, 0)
+                for key, is_written in parse_write_list(data[offset:end_offset]):
+                    update = self._keys.add if is_written else self._keys.discard
+                    update((shard_id, key))
+                offset = end_offset

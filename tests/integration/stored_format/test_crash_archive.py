@@ -14,16 +14,16 @@ from metadata_log import LogReader
 from stored_files import describe_tree
 from test_stored_format import extract_cluster
 
-ARCHIVE_NAME = "0.4.0-crashes"
 
-
-def select_scenarios(*names: str) -> pytest.MarkDecorator:
-    return pytest.mark.parametrize("cluster", names, indirect=True)
+def select_scenarios(*names: str, releases: tuple[str, ...] = ("0.4.0", "0.5.0")) -> pytest.MarkDecorator:
+    scenarios = [(release, name) for release in releases for name in names]
+    return pytest.mark.parametrize("cluster", scenarios, indirect=True, ids="-".join)
 
 
 @pytest.fixture
 def cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
-    with extract_cluster(ARCHIVE_NAME, tmp_path / "cluster", request.param) as opened_cluster:
+    release, name = request.param
+    with extract_cluster(f"{release}-crashes", tmp_path / "cluster", name) as opened_cluster:
         yield opened_cluster
 
 
@@ -37,6 +37,10 @@ def recover_cluster(cluster: Cluster) -> Path:
     return mount_point
 
 
+def list_servers(cluster: Cluster, path: str) -> set[str]:
+    return {name for mirror in cluster.get_layout(path)["mirrors"] for name in mirror["servers"]}
+
+
 def check_cluster(cluster: Cluster) -> None:
     cluster.run("repair", "wait", "--timeout", "2m")
     cluster.wait_for_resync()
@@ -44,8 +48,8 @@ def check_cluster(cluster: Cluster) -> None:
     cluster.run("fsck")
 
 
-def test_archive_has_the_kinds_of_key(tmp_path: Path) -> None:
-    archive = Path(__file__).with_name(f"{ARCHIVE_NAME}.tar.xz")
+def test_archive_of_format_4_has_the_kinds_of_key(tmp_path: Path) -> None:
+    archive = Path(__file__).with_name("0.4.0-crashes.tar.xz")
     subprocess.run(["tar", "--extract", "--file", archive, "-C", tmp_path], check=True)
     prefixes = set()
     for directory in tmp_path.iterdir():
@@ -123,7 +127,76 @@ def test_override_is_completed(cluster: Cluster) -> None:
     check_cluster(cluster)
 
 
-@select_scenarios("failed_save")
+@select_scenarios("displacement", releases=("0.5.0",))
+def test_displaced_blob_returns_to_its_pool(cluster: Cluster) -> None:
+    recover_cluster(cluster)
+    wait_until(lambda: "storage-3" not in list_servers(cluster, "/stable/displaced"), "the blob has returned")
+    assert cluster.get_status()["displaced_chunk_count"] == 0
+    check_cluster(cluster)
+
+
+@select_scenarios("tree_job", releases=("0.5.0",))
+def test_tree_job_is_completed(cluster: Cluster) -> None:
+    mount_point = recover_cluster(cluster)
+    wait_until(lambda: os.listdir(mount_point) == ["stable"], "the tree is removed")
+    check_cluster(cluster)
+
+
+@select_scenarios("quota_count", releases=("0.5.0",))
+def test_moved_tree_is_counted(cluster: Cluster) -> None:
+    mount_point = recover_cluster(cluster)
+    assert len(list(mount_point.glob("limited/**/*"))) == 17
+    wait_until(lambda: cluster.run_json("quota", "list")[0]["file_count"] == 17, "the tree is counted")
+    check_cluster(cluster)
+
+
+@select_scenarios("lifecycle", releases=("0.5.0",))
+def test_lifecycle_walk_is_completed(cluster: Cluster) -> None:
+    recover_cluster(cluster)
+    for path in (f"/tree/{index}/file" for index in range(8)):
+        wait_until(lambda: len(cluster.get_layout(path)["mirrors"]) == 3, f"{path} is converted")
+    check_cluster(cluster)
+
+
+@select_scenarios("restore", releases=("0.5.0",))
+def test_restored_node_starts_an_incarnation(cluster: Cluster) -> None:
+    recover_cluster(cluster)
+    reader = LogReader(cluster.directory)
+    reader.read_all_batches()
+    assert "\xffincarnation" in reader.list_key_kinds()
+    check_cluster(cluster)
+
+
+@select_scenarios("damaged_blob", releases=("0.5.0",))
+def test_damaged_blob_is_repaired(cluster: Cluster) -> None:
+    recover_cluster(cluster)
+    check_cluster(cluster)
+    for mirror_id in (1, 2):
+        result = cluster.run("mirror", "read", "--mirror-id", mirror_id, "ridge:/stable/corrupt")
+        assert result.stdout == b"corrupt blob"
+
+
+@select_scenarios("damaged_log", "damaged_store", releases=("0.5.0",))
+def test_all_metadata_nodes_recover(cluster: Cluster) -> None:
+    recover_cluster(cluster)
+    cluster.run("metadata", "wait")
+    markers = [cluster.directory / "meta-0/thread-0" / name for name in ("damaged", "rebuilding")]
+    wait_until(lambda: not any(map(Path.exists, markers)), "the damaged data is discarded")
+    check_cluster(cluster)
+
+
+@select_scenarios("failed_save", releases=("0.5.0",))
+def test_flagged_file_stays_listed_until_it_is_dismissed(cluster: Cluster) -> None:
+    recover_cluster(cluster)
+    [row] = cluster.run_json("lost", "list")
+    assert (row["path"], row["state"]) == ("/limited/log", "failed-save")
+    assert cluster.read_file("/limited/log") == b"saved"
+    cluster.run("lost", "dismiss", "ridge:/limited/log")
+    assert cluster.run_json("lost", "list") == []
+    check_cluster(cluster)
+
+
+@select_scenarios("failed_save", releases=("0.4.0",))
 def test_marked_file_stays_listed_until_it_is_replaced(cluster: Cluster) -> None:
     mount_point = recover_cluster(cluster)
     assert [row["path"] for row in cluster.run_json("lost", "list", exit_code=None)] == ["/limited/log"]
@@ -135,7 +208,7 @@ def test_marked_file_stays_listed_until_it_is_replaced(cluster: Cluster) -> None
     check_cluster(cluster)
 
 
-@select_scenarios("failed_save")
+@select_scenarios("failed_save", releases=("0.4.0",))
 def test_marked_file_blocks_no_maintenance(cluster: Cluster) -> None:
     mount_point = recover_cluster(cluster)
     server = cluster.get_layout("/limited/log")["mirrors"][0]["servers"][0]
@@ -149,10 +222,10 @@ def test_marked_file_blocks_no_maintenance(cluster: Cluster) -> None:
     assert [row["path"] for row in cluster.run_json("lost", "list", exit_code=None)] == ["/limited/log"]
 
 
-@select_scenarios("failed_save")
+@select_scenarios("failed_save", releases=("0.4.0",))
 def test_marked_file_blocks_maintenance_if_its_saved_bytes_are_lost(cluster: Cluster) -> None:
     recover_cluster(cluster)
-    servers = {name for mirror in cluster.get_layout("/limited/log")["mirrors"] for name in mirror["servers"]}
+    servers = list_servers(cluster, "/limited/log")
     cluster.run_local("wipe", *servers)
     cluster.run_local("up")
     cluster.run("repair", "wait", "--timeout", "2m", exit_code=3)

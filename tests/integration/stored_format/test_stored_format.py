@@ -5,6 +5,7 @@ import json
 import random
 import re
 import shutil
+import socket
 import stat
 import subprocess
 from collections.abc import Iterator
@@ -13,6 +14,22 @@ from pathlib import Path
 import pytest
 from harness import Cluster, parse_json_lines, run_ridge, wait_until
 from stored_files import describe_tree
+from test_lifecycle import list_pools
+
+HOST_PATTERN = re.compile(r"127(?:\.\d+){3}")
+
+
+@contextlib.contextmanager
+def lock_host(host: str) -> Iterator[None]:
+    """Excludes other test processes from the loopback address `host`."""
+    with socket.socket(socket.AF_UNIX) as lock_socket:
+        def try_bind() -> bool:
+            with contextlib.suppress(OSError):
+                lock_socket.bind(f"\0ridgefs-archive-{host}")
+            return bool(lock_socket.getsockname())
+
+        wait_until(try_bind, f"no other test uses {host}")
+        yield
 
 
 @contextlib.contextmanager
@@ -21,11 +38,13 @@ def extract_cluster(archive_name: str, directory: Path, member: str = ".") -> It
     archive = Path(__file__).with_name(f"{archive_name}.tar.xz")
     subprocess.run(["tar", "--extract", "--no-same-owner", "--file", archive, "-C", directory,
                     "--strip-components=1", member], check=True)
-    # Concurrent runs need different loopback addresses.
+    # Concurrent runs need different loopback addresses, but several metadata nodes cannot all change theirs.
     host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+    if (directory / "meta-1/node").exists():
+        host = HOST_PATTERN.findall((directory / "node.toml").read_text())[0]
     for path in directory.glob("*.toml"):
-        path.write_text(re.sub(r"127(\.\d+){3}", host, path.read_text()))
-    with contextlib.closing(Cluster(directory)) as opened_cluster:
+        path.write_text(HOST_PATTERN.sub(host, path.read_text()))
+    with lock_host(host), contextlib.closing(Cluster(directory)) as opened_cluster:
         yield opened_cluster
     shutil.rmtree(directory)
 
@@ -51,7 +70,8 @@ def test_files_and_layouts_are_unchanged_and_resync(cluster: Cluster) -> None:
     # Older programs refuse a directory by these fields (docs/formats/root.md and segments.md).
     assert (cluster.directory / "meta-0/node").read_bytes()[24] > 1
     superblocks = list(cluster.directory.glob("storage-*/**/superblock"))
-    assert [int.from_bytes(path.read_bytes()[12:16], "big") > 1 for path in superblocks] == [True] * 4
+    assert len(superblocks) == len(cluster.run_json("server", "list"))
+    assert all(int.from_bytes(path.read_bytes()[12:16], "big") > 1 for path in superblocks)
     assert states == {"in-sync", "stale", "no-sync"}
     for layout in layouts:
         actual_mirrors = cluster.get_layout(layout["path"])["mirrors"]
@@ -85,9 +105,32 @@ def test_quota_is_unchanged(cluster: Cluster) -> None:
 def test_owner_quota_limit_and_trash_are_unchanged(cluster: Cluster) -> None:
     [quota] = cluster.run_json("quota", "get", "--user", 1001)
     assert (quota["file_count"], quota["file_limit"]) == (1, 10)
-    assert [limit["user_id"] for limit in cluster.run_json("limit", "list")] == [1002]
-    cluster.run("trash", "restore", "ridge:/removed")
-    assert cluster.read_file("/removed/file") == b"trashed\n" * 375
+    [quota] = cluster.run_json("quota", "get", "--group", 2000)
+    assert (quota["file_count"], quota["file_limit"], quota["stored_limit_bytes"]) == (1, 20, 10 << 20)
+    limits = cluster.run_json("limit", "list")
+    assert {(limit["user_id"], limit["job_id"]) for limit in limits} == {(1002, None), (None, "77")}
+    for path in ("/removed", "/aliased/trashed"):
+        cluster.run("trash", "restore", f"ridge:{path}")
+    assert cluster.read_file("/removed/file") == cluster.read_file("/aliased/trashed") == b"trashed\n" * 375
+
+
+@pytest.mark.parametrize("cluster", ["0.5.0"], indirect=True)
+def test_pools_rules_maintenance_and_keys_are_unchanged(cluster: Cluster) -> None:
+    assert [row["name"] for row in cluster.run_json("maintenance", "list")] == ["storage-6"]
+    fields = ("convert_after_s", "pool", "expire_after_s", "converted_file_count", "unconverted_file_count")
+    rules = {rule["path"]: tuple(rule[name] for name in fields)
+             for rule in cluster.run_json("lifecycle", "list")}
+    assert rules == {"/converted": (1, "disk", None, 1, 0),
+                     "/expiring": (300 * 86400, None, 3650 * 86400, 0, 1)}
+    run_ridge("stat", "ridge:/", config_path=cluster.directory / "user.toml")
+    result = run_ridge("stat", "ridge:/", config_path=cluster.directory / "revoked.toml", exit_code=1)
+    assert b"revoked" in result.stderr
+    assert (1001, "/parity/small") in [(row["uid"], row["path"]) for row in cluster.run_json("audit")]
+
+    cluster.run("resync", "resume")
+    for path, expected_pools in (("/pooled/new", ["flash", "disk"]), ("/converted/new", ["disk", "disk"])):
+        cluster.write_file(path, b"new")
+        wait_until(lambda: list_pools(cluster, path) == expected_pools, f"{path} is in {expected_pools}")
 
 
 @pytest.mark.parametrize("cluster", ["0.3.0-incomplete-mirror"], indirect=True)

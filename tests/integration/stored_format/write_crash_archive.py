@@ -1,11 +1,11 @@
-"""Usage: write_crash_archive.py ARCHIVE.tar.xz [SCENARIO...]
+"""Writes one local cluster for each scenario, killed at a moment when it has the scenario's kinds of record.
 
-Writes one local cluster for each scenario, killed at a moment when it has the scenario's kinds of key.
-Together they have every kind but `L`, which takes tens of thousands of holes in one chunk.
-Run it as root, with RIDGE_BUILD_DIRECTORY set to the build of the release.
-It takes over 10 minutes, because sessions are purged at that interval.
+test_record_kinds.py checks that this archive and that of write-archive together have every kind.
+Run it as root in the foreground, with RIDGE_BUILD_DIRECTORY set to the build of the release.
+The scenario purged_sessions takes over 10 minutes, because sessions are purged at that interval.
 """
 
+import argparse
 import contextlib
 import fcntl
 import itertools
@@ -22,6 +22,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
+from file_trees import corrupt_stored_bytes  # noqa: E402
 from harness import Cluster, wait_until  # noqa: E402
 from metadata_log import LogReader  # noqa: E402
 from stored_files import describe_tree  # noqa: E402
@@ -38,8 +39,9 @@ class Scenario:
         self.cluster = Cluster(DIRECTORY / name)
         self._process_ids: list[int] = []
 
-    def start_cluster(self, storage_count: int = 3, meta_count: int = 1) -> None:
-        self.cluster.run_local("up", "--storage", storage_count, "--meta", meta_count, "--meta-threads", 1,
+    def start_cluster(self, storage_count: int = 3, meta_count: int = 1, pools: tuple[str, ...] = ()) -> None:
+        servers = [f"--pool={pool}" for pool in pools] or [f"--storage={storage_count}"]
+        self.cluster.run_local("up", *servers, "--meta", meta_count, "--meta-threads", 1,
                                "--shards", 2, "--capacity", "256M", "--failure-delay", "1h")
         self.root = self.mount()
         self.stable = self.root / "stable"
@@ -54,11 +56,13 @@ class Scenario:
         wait_until(mount_point.is_mount, "the store is mounted")
         return mount_point
 
-    def open_and_pause_mount(self, name: str) -> None:
+    def open_and_pause_mount(self, name: str, should_lock: bool = False) -> None:
         path = self.mount() / name
         mount_process_id = self._process_ids[-1]
         # A child of this process would hang when it closes an inherited descriptor of the paused mount.
         with path.open() as file:
+            if should_lock:
+                fcntl.flock(file, fcntl.LOCK_EX)
             self._process_ids.append(subprocess.Popen(["sleep", "infinity"], stdin=file).pid)
         os.kill(mount_process_id, signal.SIGSTOP)
 
@@ -73,21 +77,24 @@ class Scenario:
     def write_manifest(self) -> None:
         (self.cluster.directory / "manifest.json").write_text(json.dumps(describe_tree(self.stable)))
 
-    def wait_for_keys(self, prefixes: str, trigger: Callable[[], object] = lambda: None) -> LogReader:
-        """Returns a reader that has stopped at the first batch from now on that leaves all of the keys."""
+    def wait_for_keys(self, kinds: str, trigger: Callable[[], object] = lambda: None) -> LogReader:
+        """Returns a reader that has stopped at the first batch from now on that leaves all of the keys.
+
+        `kinds` has results of `get_key_kind`, separated by spaces.
+        """
         reader = LogReader(self.cluster.directory)
         reader.read_all_batches()
         trigger()
-        deadline = time.monotonic() + (900 if "m" in prefixes else 120)
-        while missing_prefixes := set(prefixes) - reader.list_key_prefixes():
-            assert time.monotonic() < deadline, f"the log lacks the keys {sorted(missing_prefixes)}"
+        deadline = time.monotonic() + (900 if kinds == "m" else 120)
+        while missing_kinds := set(kinds.split()) - reader.list_key_kinds():
+            assert time.monotonic() < deadline, f"the log lacks the keys {sorted(missing_kinds)}"
             if not reader.read_batch():
                 time.sleep(0.01)
         return reader
 
-    def crash_with_keys(self, prefixes: str, trigger: Callable[[], object] = lambda: None) -> None:
+    def crash_with_keys(self, kinds: str, trigger: Callable[[], object] = lambda: None) -> None:
         """Some keys exist for less time than a kill takes, so this also drops the later batches."""
-        reader = self.wait_for_keys(prefixes, trigger)
+        reader = self.wait_for_keys(kinds, trigger)
         self.cluster.run_local("kill", *self.cluster.list_nodes())
         reader.drop_unread_batches()
 
@@ -111,12 +118,15 @@ def write_sessions(scenario: Scenario) -> None:
     root, stable = scenario.root, scenario.stable
     os.setxattr(stable / "file", "user.units", b"kelvin")
     scenario.cluster.run("quota", "set", "ridge:/stable", "--files", 100)
-    for name in ("expired", "unlinked", "truncated"):
+    for name in ("expired", "locked", "unlinked", "truncated"):
         (root / name).write_text(name)
     leasing_root = scenario.mount("-o", "leases")
     scenario.start_loop(lambda _: (os.stat(leasing_root / "stable/file"), time.sleep(0.1)))
     scenario.open_and_pause_mount("expired")
+    scenario.open_and_pause_mount("locked", should_lock=True)
     scenario.wait_for_keys("k")
+    subprocess.run(["flock", root / "locked", "true"], check=True)
+    os.open(stable, os.O_RDONLY)
     os.open(root / "unlinked", os.O_RDONLY)
     (root / "unlinked").unlink()
     fcntl.flock(os.open(stable / "file", os.O_RDONLY), fcntl.LOCK_EX)
@@ -128,7 +138,7 @@ def write_sessions(scenario: Scenario) -> None:
     scenario.cluster.wait_for_resync()
     os.open(root / "truncated", os.O_WRONLY | os.O_TRUNC)
     scenario.write_manifest()
-    scenario.crash_with_keys("aeghijklnoqrsuwxBGIKMORSTUV")
+    scenario.crash_with_keys("a e g h i j k l n nt o q r s tl tl:inode tm u w x B G I K M O S T")
 
 
 def write_backlog(scenario: Scenario) -> None:
@@ -145,7 +155,7 @@ def write_backlog(scenario: Scenario) -> None:
     scenario.write_manifest()
     cluster.run_local("kill", "storage-1", "storage-2")
     scenario.start_loop(lambda _: ((scenario.root / "new").write_text("new"), time.sleep(1)))
-    scenario.crash_with_keys("fyzCFQW")
+    scenario.crash_with_keys("f y z C F Q W")
 
 
 def write_colocation(scenario: Scenario) -> None:
@@ -156,7 +166,21 @@ def write_colocation(scenario: Scenario) -> None:
     scenario.cluster.run("server", "fail", "storage-3")
     (scenario.stable / "colocated").write_text("colocated")
     scenario.write_manifest()
-    scenario.crash_with_keys("HN")
+    scenario.crash_with_keys("Hf N")
+
+
+def write_displacement(scenario: Scenario) -> None:
+    """A repair has put a blob outside of its pool."""
+    scenario.start_cluster(pools=("flash:3", "disk:1"))
+    cluster = scenario.cluster
+    cluster.run("policy", "set", "ridge:/stable", "--ec", "2+1")
+    (scenario.stable / "displaced").write_text("displaced\n" * 30000)
+    scenario.write_manifest()
+    cluster.wait_for_resync()
+    cluster.run_local("wipe", "storage-0")
+    cluster.run("server", "fail", "storage-0")
+    cluster.run("repair", "wait", "--timeout", "2m")
+    scenario.crash_with_keys("tg")
 
 
 def write_rename(scenario: Scenario) -> None:
@@ -174,7 +198,7 @@ def write_rename(scenario: Scenario) -> None:
         root = scenario.mount()
         scenario.start_loop(lambda index: os.rename(root / f"renamed-{index % 2}/{name}",
                                                     root / f"renamed-{1 - index % 2}/{name}"))
-    scenario.crash_with_keys("cp")
+    scenario.crash_with_keys("c p")
 
 
 def write_split(scenario: Scenario) -> None:
@@ -190,22 +214,25 @@ def write_split(scenario: Scenario) -> None:
 def write_deletion(scenario: Scenario) -> None:
     """The deletion of a file with many chunks, and deletions that await a server."""
     scenario.start_cluster()
+    scenario.cluster.run("policy", "set", "ridge:/", "--trash", 0)
     write_sparse_file(scenario.root / "deleted", 1000)
     write_sparse_file(scenario.root / "parked", 20)
     scenario.write_manifest()
     scenario.cluster.wait_for_resync()
-    scenario.cluster.run_local("kill", "storage-0")
+    scenario.cluster.run_local("kill", scenario.cluster.get_layout("/parked")["mirrors"][0]["servers"][0])
     scenario.wait_for_keys("Y", (scenario.root / "parked").unlink)
-    scenario.crash_with_keys("DXY", (scenario.root / "deleted").unlink)
+    scenario.crash_with_keys("D X Y", (scenario.root / "deleted").unlink)
 
 
 def write_reservation(scenario: Scenario) -> None:
-    """A create that has lost a race with an unlink."""
+    """A create that has lost a race with the replacement of its directory."""
     scenario.start_cluster()
     scenario.write_manifest()
     path, other_path = scenario.root / "contended", scenario.mount() / "contended"
-    scenario.start_loop(lambda index: (os.mknod if index % 2 else os.unlink)(other_path))
-    scenario.start_loop(lambda _: (os.close(os.open(path, os.O_CREAT | os.O_WRONLY)), time.sleep(0.003)))
+    scenario.start_loop(lambda index: other_path.mkdir() if index % 2 else other_path.rename(
+        other_path.with_name(f"replaced-{index}")))
+    scenario.start_loop(lambda index: (os.close(os.open(path / str(index), os.O_CREAT | os.O_WRONLY)),
+                                       time.sleep(0.003)))
     scenario.crash_with_keys("v")
 
 
@@ -221,9 +248,9 @@ def write_override(scenario: Scenario) -> None:
     cluster.run_local("start", "meta-0")
     wait_until(lambda: cluster.run("metadata", "replicas", exit_code=None).returncode == 0, "meta-0 answers")
     for shard_id in (0, 1):
-        cluster.run("metadata", "override", "meta-0", "--shard", shard_id, "--sole-voter",
-                    "--accept-data-loss")
-    scenario.crash_with_keys("bd")
+        cluster.run("--config", cluster.directory / "node.toml", "metadata", "override", "meta-0",
+                    "--shard", shard_id, "--sole-voter", "--accept-data-loss")
+    scenario.crash_with_keys("b d")
 
 
 def write_failed_save(scenario: Scenario) -> None:
@@ -231,11 +258,101 @@ def write_failed_save(scenario: Scenario) -> None:
     scenario.start_cluster()
     (scenario.root / "limited").mkdir()
     (scenario.root / "limited/log").write_text("saved")
-    scenario.cluster.run("quota", "set", "ridge:/limited", "--bytes", 100)
-    subprocess.run(["bash", "-c", "printf %0200d 0 >>limited/log"], cwd=scenario.root)
+    scenario.cluster.run("quota", "set", "ridge:/limited", "--bytes", "1M")
+    subprocess.run(["bash", "-c", "printf %02000000d 0 >>limited/log"], cwd=scenario.root)
     wait_until(lambda: scenario.cluster.run("lost", "list", exit_code=None).stdout, "the file is listed")
     scenario.write_manifest()
-    scenario.crash_with_keys("")
+    scenario.crash_with_keys("A nf")
+
+
+def write_tree(scenario: Scenario) -> None:
+    scenario.start_cluster()
+    for index in range(8):
+        (scenario.root / f"tree/{index}").mkdir(parents=True)
+        (scenario.root / f"tree/{index}/file").write_text("file")
+    scenario.cluster.wait_for_resync()
+    scenario.write_manifest()
+
+
+def write_tree_job(scenario: Scenario) -> None:
+    """A recursive removal that has just started."""
+    write_tree(scenario)
+    scenario.crash_with_keys("tj tw", lambda: scenario.cluster.spawn("rm", "-r", "ridge:/tree"))
+
+
+def write_quota_count(scenario: Scenario) -> None:
+    """A tree that has moved below a quota, and is not counted there yet."""
+    write_tree(scenario)
+    (scenario.root / "limited").mkdir()
+    scenario.cluster.run("quota", "set", "ridge:/limited", "--files", 50)
+    scenario.crash_with_keys("q nu", lambda: scenario.cluster.spawn("mv", "ridge:/tree", "ridge:/limited"))
+
+
+def write_lifecycle(scenario: Scenario) -> None:
+    """A use that one rule has yet to record, and another rule that has yet to find its files."""
+    write_tree(scenario)
+    cluster = scenario.cluster
+    # The shortest delay of all rules sets the interval at which files are visited.
+    (scenario.root / "empty").mkdir()
+    cluster.run("lifecycle", "set", "ridge:/empty", "--convert-after", "1m", "-N", 3)
+    cluster.run("lifecycle", "set", "ridge:/stable", "--expire-after", "3650d")
+    scenario.wait_for_keys("tL")
+    scenario.wait_for_keys("tU", lambda: cluster.read_file("/stable/file"))
+    scenario.crash_with_keys("tL tR tU tW", lambda: cluster.spawn("lifecycle", "set", "ridge:/tree",
+                                                                  "--convert-after", "1s", "-N", 3))
+
+
+def write_restore(scenario: Scenario) -> None:
+    """A restored node that has not started yet."""
+    scenario.start_cluster()
+    cluster = scenario.cluster
+    scenario.write_manifest()
+    cluster.wait_for_resync()
+    cluster.run("backup", "create", cluster.directory / "backup")
+    cluster.run_local("kill", *cluster.list_nodes())
+    cluster.run_local("wipe", "meta-0")
+    cluster.run("--config", cluster.directory / "node.toml", "backup", "restore",
+                cluster.directory / "backup", "--name", "meta-0", "--data", cluster.directory / "meta-0")
+
+
+def write_damaged_blob(scenario: Scenario) -> None:
+    """A blob that scrub has found corrupt, and that is not repaired yet."""
+    scenario.start_cluster(storage_count=2)
+    cluster = scenario.cluster
+    (scenario.stable / "corrupt").write_text("corrupt blob")
+    scenario.write_manifest()
+    cluster.wait_for_resync()
+    cluster.run_local("kill", "storage-1")
+    assert corrupt_stored_bytes(cluster.directory / "storage-0", b"corrupt blob") == 1
+    cluster.run("scrub", "start", exit_code=None)
+    wait_until((cluster.directory / "storage-0/target-0/damaged").exists, "the damage is recorded")
+    scenario.crash_with_keys("H")
+
+
+def write_damaged_thread(scenario: Scenario, file_pattern: str, marker_name: str) -> None:
+    """Without the other nodes, meta-0 cannot discard its damaged data. Five nodes also have witnesses."""
+    scenario.start_cluster(storage_count=2, meta_count=5)
+    cluster = scenario.cluster
+    thread_directory = cluster.directory / "meta-0/thread-0"
+    scenario.write_manifest()
+    cluster.wait_for_resync()
+    cluster.run("metadata", "wait")
+    wait_until((thread_directory / "disk-sequence").exists, "meta-0 has a disk sequence")
+    wait_until((cluster.directory / "storage-0/target-0/witness").exists, "storage-0 is a witness")
+    cluster.run_local("kill", *cluster.list_nodes())
+    with max(thread_directory.glob(file_pattern)).open("r+b") as file:
+        file.write(b"damage")
+    cluster.spawn("local", "start", cluster.directory, "meta-0")
+    wait_until((thread_directory / marker_name).exists, f"the thread has the file {marker_name}")
+    cluster.run_local("kill", "meta-0")
+
+
+def write_damaged_log(scenario: Scenario) -> None:
+    write_damaged_thread(scenario, "log/*.log", "damaged")
+
+
+def write_damaged_store(scenario: Scenario) -> None:
+    write_damaged_thread(scenario, "store/CURRENT", "rebuilding")
 
 
 def write_purged_sessions(scenario: Scenario) -> None:
@@ -251,8 +368,10 @@ def write_purged_sessions(scenario: Scenario) -> None:
 
 
 SCENARIOS = {function.__name__.removeprefix("write_"): function for function in (
-    write_sessions, write_backlog, write_colocation, write_rename, write_split, write_deletion,
-    write_reservation, write_override, write_failed_save, write_purged_sessions)}
+    write_sessions, write_backlog, write_colocation, write_displacement, write_rename, write_split,
+    write_deletion, write_reservation, write_override, write_failed_save, write_tree_job, write_quota_count,
+    write_lifecycle, write_restore, write_damaged_blob, write_damaged_log, write_damaged_store,
+    write_purged_sessions)}
 
 
 def run_scenario(name: str) -> None:
@@ -261,18 +380,27 @@ def run_scenario(name: str) -> None:
 
 
 def main() -> None:
-    archive, names = Path(sys.argv[1]).resolve(), sys.argv[2:] or list(SCENARIOS)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("archive", type=Path, metavar="ARCHIVE.tar.xz")
+    parser.add_argument("--keep", nargs="+", default=[], choices=SCENARIOS, metavar="SCENARIO",
+                        help="copy these scenarios from the existing archive instead of running them")
+    arguments = parser.parse_args()
+    archive, names = arguments.archive, [name for name in SCENARIOS if name not in arguments.keep]
     DIRECTORY.mkdir()
     try:
+        if arguments.keep:
+            subprocess.run(["tar", "--extract", "--file", archive, "-C", DIRECTORY, *arguments.keep],
+                           check=True)
         processes = [multiprocessing.Process(target=run_scenario, args=[name]) for name in names]
         for process in processes:
             process.start()
         for process in processes:
             process.join()
-        assert all(process.exitcode == 0 for process in processes), "a scenario has failed"
+        failed_names = [name for name, process in zip(names, processes) if process.exitcode != 0]
+        assert not failed_names, f"the scenarios {failed_names} have failed"
         subprocess.run(["tar", "--create", "--xz", "--sparse", "--file", archive, "-C", DIRECTORY,
                         "--numeric-owner", "--exclude=logs", "--exclude=run", "--exclude=LOG*",
-                        "--exclude=reserve", "--exclude=start-reserve", *names], check=True)
+                        "--exclude=reserve", "--exclude=start-reserve", *SCENARIOS], check=True)
     finally:
         shutil.rmtree(DIRECTORY)
 
