@@ -48,6 +48,8 @@ def get_key_kind(shard_id: int, key: bytes) -> str:
         return f"root:{text[0]}"
     if text[:2] == "tl" and len(key) > 10:
         return "tl:inode"
+    if text[:2] == "tS" and len(key) > 2:
+        return "tS:directory"
     if text[:2] == "tD" and key[10] == 1:
         return "tD:alias"
     if text[:2] == "u\x01":

@@ -12,7 +12,7 @@ from metadata_log import LogReader, get_key_kind, parse_write_list
 
 ARCHIVE_NAMES = ("0.5.0", "0.5.0-crashes")
 # The forms of key that share a prefix with another form, and have no constant in the source.
-KEY_VARIANTS = {"Hf", "tD:alias", "tl:inode", "u:user"}
+KEY_VARIANTS = {"Hf", "tD:alias", "tS:directory", "tl:inode", "u:user"}
 EXEMPT_KEY_KINDS = {
     "L": "it takes over 40,000 holes in one chunk, and folds remove them faster than a client adds them",
     "R": "only format version 4 wrote the save log, and 0.4.0-crashes has it",
