@@ -171,6 +171,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [332](332-batched-steps.md) Small files through a mount: batched steps
 - [510](510-batching-on-busy-hosts.md) Batching on busy hosts
 - [640](640-cpu-of-a-mounted-burst.md) The CPU time of a mounted burst
+- [641](641-checkpoint-runs.md) Checkpoint runs of 5564f37d and 6290acdb
 - [341](341-fuse-round-trips.md) The cost of a FUSE round trip
 - [342](342-prefetching-files.md) Prefetching across files, and reading one's own appends
 - [343](343-linux-6-1-in-full.md) All mount tests on Linux 6.1
