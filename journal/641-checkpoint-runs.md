@@ -2,7 +2,7 @@
 
 The raw runs of [the manual's figures](../docs/performance.md#checkpoint-bursts), which has the method. They time the changes of [640](640-cpu-of-a-mounted-burst.md) on an otherwise idle host with 32 cores.
 The commits also differ by an hour of other changes, so no difference is attributed to one change. Rounds alternated, 6290acdb first, without a warm-up.
-Each ran the lone caller, `large` and `small`, and for 5564f37d then `small` with `-o leases`. Every byte was read back through another mount, and none was wrong.
+Each ran the lone caller, `large` and `small`, and for 5564f37d then `small` with `-o leases`. Every byte of each completed run was read back through another mount, and none was wrong.
 
 ## 400 mounts
 
@@ -29,6 +29,13 @@ Times are in seconds, and CPU times in µs for a file.
 By the medians, `small` takes 37% less time to write and to read, and 46% less metadata CPU. The ranges of `large` overlap, so it shows no gain.
 With leases the read is faster than with default options, but **the write is slower in each round**, by 14 to 17%. Commit a85373aa removes extra requests with leases; it is later, and was not timed.
 
+## 2,000 mounts
+
+5564f37d ran each burst once with 2,000 mounts and 16,000 threads, on another idle host. **Neither gave a result.** `large` exceeded a timeout of 160 s for the whole program, and `small` one of 250 s.
+With 400 mounts the whole program takes 40 s, and 100 to 112 s. It includes the two limits, the start of the cluster and the mounts, the write, the read and the clean-up.
+Neither run exited within 40 s of SIGINT, so both were killed, and the phase that they had reached is unknown. Processes of `large` may have survived into the run of `small`.
+On average only 12 and 11 of the 32 cores were busy. Repeat them with a longer timeout and a timestamp for each phase.
+
 ## A lone caller
 
 One Python thread calls one mount with default options, by paths 8 deep. The same host runs 3 metadata nodes and 8 storage servers, with TLS and on tmpfs.
@@ -53,4 +60,4 @@ Many values are multiples of 4 ms, which suggests waits for the scheduler's tick
 ## Noise
 
 The host had other tenants. The virtual CPUs waited for the host's for 13, 38 and 58 s in the rounds of 6290acdb, and for 14, 130 and 18 s in those of 5564f37d.
-The rounds took 204, 192 and 197 s, and 254, 281 and 263 s.
+These are the runs with 400 mounts. The rounds took 204, 192 and 197 s, and 254, 281 and 263 s.
