@@ -83,6 +83,20 @@ more often than slow ones, so they dominate a count of tasks. A mean over fewer 
 Identical runs differ by up to 1.8x, so these do not show what pacing costs in time to protected. It probably costs some,
 because half of the data is read again. It makes the time to durable 0.51 to 0.67 of the time to protected.
 
+## The test of the queue age
+
+`Resync.WritersGoFirstOnSlowDisksUntilTheQueueIsOld` required one sample of the oldest queue age to be below 12 s, with
+`max_paced_age` = 10 s. It began to fail, and we suspected slower resync. Seeds 1 to 100 show no difference:
+
+| Commit | Mean age, s | Standard deviation, s | Seeds at or above 12 s | Mean files written |
+| --- | --- | --- | --- | --- |
+| `7ffb4314` | 11.21 | 0.65 | 10 | 5,008 |
+| `fa817d22` | 11.24 | 0.61 | 15 | 5,014 |
+
+The test now bounds the largest of 60 s of samples by 15 s (12.1 to 14.0 in six seeds), and their median on both sides. It is 10.77 to 11.65 s in 100 seeds. With
+`max_paced_age` = 11 s, 13 of 24 seeds exceed the bound. The last check, an empty queue 3 s after the last write, is
+unchanged and still depends on the seed: it fails in 7 of 100, and the shorter test failed it in 2 of 60 at `7ffb4314`.
+
 ## Decision
 
 Writers first, because compute nodes wait for the time to durable. `resync_share_percent = 0` stays for sites that value

@@ -62,7 +62,7 @@ A script that makes one directory for each host must not put them all on one sha
 ## Wrong guesses
 
 - The benchmark gives each mount its own session, and so 400 times the scheduler weight of a generator. We expected that to be why the mount
-  wakes for each request. In one session the mount's CPU fell from 940 to 600 µs, and that of the metadata nodes rose from 320 to 440. With
+  wakes for each request. In one series of runs the mount's CPU fell from 940 to 600 µs, and that of the metadata nodes rose from 320 to 440. With
   batching the two took the same time, so the benchmark is unchanged.
 - Reading /proc for each create looked costly. It is 2.5% of the mount.
 

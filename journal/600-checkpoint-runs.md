@@ -1,6 +1,6 @@
 # Checkpoint runs of bd50131b and 8d5bd20
 
-The raw runs of [the manual's figures](../docs/performance.md#checkpoint-bursts), which has the method. Rounds alternated, 8d5bd20 first. Each ran `large` through mounts,
+[The manual](../docs/performance.md#checkpoint-bursts) has the method, and [695](695-checkpoint-runs.md) has later runs. Rounds alternated, 8d5bd20 first. Each ran `large` through mounts,
 the library's `large` and `small`, and then `small` through mounts. Times are in seconds, and CPU times in µs for a file.
 
 ## Mounts

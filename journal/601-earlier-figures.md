@@ -9,7 +9,7 @@ The earlier versions are commit 22a004f (release 0.1.0) with the benchmark of 74
 Seconds to protected with `--tls --directory /dev/shm --scale 0.25`, on an idle 32-core AMD EPYC virtual machine, without a warm-up run.
 Each range is of three runs that alternated with 0.3.0. Commit 8b4a231 has all fixes of 0.4.0, and 6e9d885 has most.
 The fixes make small files through mounts about four times as slow. Reading them back takes 15.0 to 17.2 s instead of 2.7 to 4.6 s.
-These bursts share no file. The [changelog](../CHANGELOG.md#upgrading) has the cost of small writes to a shared one.
+These bursts share no file. The [changelog](../CHANGELOG.md#040) has the cost of small writes to a shared one.
 
 | Burst | Interface | Commit | Its time | 6b000c6 (0.3.0) |
 | --- | --- | --- | --- | --- |

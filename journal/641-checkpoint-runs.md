@@ -1,6 +1,6 @@
 # Checkpoint runs of 5564f37d and 6290acdb
 
-The raw runs of [the manual's figures](../docs/performance.md#checkpoint-bursts), which has the method. They time the changes of [640](640-cpu-of-a-mounted-burst.md) on an otherwise idle host with 32 cores.
+[The manual](../docs/performance.md#checkpoint-bursts) has the method, and [695](695-checkpoint-runs.md) has later runs. They time the changes of [640](640-cpu-of-a-mounted-burst.md) on an otherwise idle host with 32 cores.
 The commits also differ by an hour of other changes, so no difference is attributed to one change. Rounds alternated, 6290acdb first, without a warm-up.
 Each ran the lone caller, `large` and `small`, and for 5564f37d then `small` with `-o leases`. Every byte of each completed run was read back through another mount, and none was wrong.
 

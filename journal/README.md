@@ -75,6 +75,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [486](486-scan-for-failures.md) A failure has its own scan
 - [530](530-placement-groups.md) Placement groups, and the parity of a large cluster
 - [531](531-pools.md) Pools
+- [532](532-domain-assignment.md) Keeping the fault tolerance on few failure domains
 
 ## Storage servers
 
@@ -90,6 +91,8 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [254](254-removing-the-disk-window.md) Removing the disk window and aligned flushes
 - [435](435-disk-presence.md) When a disk is gone
 - [660](660-rotating-disks.md) Rotating disks
+- [675](675-rebalancing-in-an-outage.md) Rebalancing while servers are down, the order of repairs, and their speed
+- [676](676-repair-order-on-rotating-disks.md) What ordered reads could gain for a repair on rotating disks
 
 ## Metadata replication and backups
 
@@ -172,6 +175,8 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [510](510-batching-on-busy-hosts.md) Batching on busy hosts
 - [640](640-cpu-of-a-mounted-burst.md) The CPU time of a mounted burst
 - [641](641-checkpoint-runs.md) Checkpoint runs of 5564f37d and 6290acdb
+- [695](695-checkpoint-runs.md) Checkpoint runs of 13467f42 and 8d5bd20
+- [670](670-two-thousand-mounts-on-one-host.md) 2,000 mounts on one host
 - [341](341-fuse-round-trips.md) The cost of a FUSE round trip
 - [342](342-prefetching-files.md) Prefetching across files, and reading one's own appends
 - [343](343-linux-6-1-in-full.md) All mount tests on Linux 6.1
@@ -184,6 +189,9 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [626](626-cached-inode.md) One record of the kernel's state of a file
 - [471](471-path-walks-in-the-mount.md) The mount follows the kernel's path walk
 - [500](500-leases-in-the-kernel.md) Leases in the kernel
+- [680](680-where-the-cpu-time-goes.md) Where the CPU time of a small file goes
+- [681](681-lone-calls-on-busy-hosts.md) Lone calls on busy hosts
+- [682](682-batched-replies.md) Batched replies to the kernel
 - [655](655-no-extra-requests-with-leases.md) No extra requests with leases
 - [656](656-comparison-with-cephfs.md) Comparison with CephFS
 - [490](490-displaced-permissions.md) The kernel gets new permissions before it checks them
@@ -231,6 +239,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [600](600-checkpoint-runs.md) Checkpoint runs of bd50131b and 8d5bd20
 - [601](601-earlier-figures.md) Figures of 0.3.0 and 0.4.0
 - [602](602-forty-million-files.md) 40 million files, on one machine and on separate ones
+- [690](690-where-the-time-goes.md) Where the time of the main job goes
 - [620](620-commands-without-a-key.md) Commands without a key
 
 ## Simulation and independent checks

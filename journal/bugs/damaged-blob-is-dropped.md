@@ -1,6 +1,6 @@
 # Compaction dropped a damaged blob, and a transient error lasted until the next scrub
 
-Found by a model, in this round's testing.
+Found by a model-run test.
 
 **Symptom.** Compaction erased a blob with one corrupt block, although its other blocks could be the only copy. A blob that had a
 transient read error stayed missing until the next scrub.

@@ -1,6 +1,6 @@
 # Deleted blobs caused ENOSPC after a restart
 
-Found by a model, in this round's testing.
+Found by a model-run test.
 
 **Symptom.** Writes failed with ENOSPC just after a restart of the storage servers, although most files had been deleted.
 

@@ -1,6 +1,6 @@
 # A fold removed the redundancy of protected bytes
 
-Found by a model, in this round's testing.
+Found by a model-run test.
 
 **Symptom.** Small saves went to a protected file while resync was paused or a server was down. One more loss then destroyed
 bytes that had been protected and were never rewritten.

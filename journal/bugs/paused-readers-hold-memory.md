@@ -1,6 +1,6 @@
 # Paused readers held a storage server's memory
 
-Found by a model, in this round's testing.
+Found by a model-run test.
 
 **Symptom.** Each reader that stopped in the middle of a large read kept its replies in the server's memory, without a total limit.
 

@@ -27,6 +27,6 @@ My first version refused the lookup after any move between the two directories. 
 of the source. So each directory with a leased name below the target now counts as the source's. And a rename whose node the kernel could not move gave ESTALE, because only its retry
 showed which ancestor was the source. The fallback now takes that name from the call. 1,014 renames beside continuous moves, with and without leases, gave no ESTALE, nor did a changed path of the source: the walk to a parent has its own retry.
 
-**Remaining.** That ESTALE remains on a mount with leases and without access to the caller (`test_uninspectable_rename_follows_a_move`).
+That needed access to the caller, so [the retry now shows the source](uninspectable-rename-after-move.md).
 
 **Tests.** `tests/integration/mount/test_mount_kernel_checks.py`. The mount simulation has no planted bug for it.

@@ -6,7 +6,7 @@ A model found it by reading the code.
 
 **Cause.** The mount answered the page read with EINTR, which the kernel treats as an I/O error.
 
-**Wrong guess.** The lead predicted SIGBUS. A load in user mode survived one signal on Linux 7.3, so the first test passed without the fix.
+**Wrong guess.** Reading the code predicted SIGBUS. A load in user mode survived one signal on Linux 7.3, so the first test passed without the fix.
 
 **Fix.** Only a signal that ends the process ends a page read, unless the mount sees that the call is a splice.
 

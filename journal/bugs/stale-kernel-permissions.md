@@ -27,7 +27,7 @@ By the code, that costs an idle mount one poll every 10 s and one renewal every 
 
 **Renamed directories.** The refresh skipped a node whose name was reused. It now looks up the directory's current path, which renames or moves the node. And the shard announces no change to its writer,
 whose kernel can have a second node of a moved directory. A setattr now refreshes the other watched nodes before its reply.
-A node that no lookup returns any more stays outdated, which the README lists. `open_by_handle_at` would reach it, but the mount disables file handles. A lookup under a hidden name would change its `..` or its path.
+A node that no lookup returns any more stayed outdated until [a later fix](owner-of-unreachable-directory.md). `open_by_handle_at` would reach it, but the mount disables file handles. A lookup under a hidden name would change its `..` or its path.
 
 **Remaining:** `fchownat` on an `O_PATH` descriptor checks the earlier owner, in every run. Its open is an ordinary lookup, or no request at all with leases, and its close sends nothing.
 A fix would have to watch every inode in the kernel's cache, or drop `default_permissions`. It is in docs/limits.md.

@@ -6,6 +6,7 @@
 #include <errno.h>
 #include <link.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <spawn.h>
 #include <stdint.h>
 #include <stdlib.h>
@@ -43,10 +44,7 @@ uint32_t arc4random(void) {
   return value;
 }
 
-// The callers are std::condition_variable's waits, whose conditions use CLOCK_REALTIME, and which compare
-// `deadline` with its own clock afterwards.
-int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mutex, clockid_t clock_id,
-                           const struct timespec* deadline) {
+static struct timespec convert_to_real_time(clockid_t clock_id, const struct timespec* deadline) {
   const long second_ns = 1000000000;
   struct timespec now;
   struct timespec real_time;
@@ -55,7 +53,21 @@ int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mutex, cl
   const long fraction_ns = real_time.tv_nsec + deadline->tv_nsec - now.tv_nsec + second_ns;
   real_time.tv_sec += deadline->tv_sec - now.tv_sec - 1 + fraction_ns / second_ns;
   real_time.tv_nsec = fraction_ns % second_ns;
+  return real_time;
+}
+
+// The callers are std::condition_variable's waits, whose conditions use CLOCK_REALTIME, and which compare
+// `deadline` with its own clock afterwards.
+int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mutex, clockid_t clock_id,
+                           const struct timespec* deadline) {
+  const struct timespec real_time = convert_to_real_time(clock_id, deadline);
   return pthread_cond_timedwait(condition, mutex, &real_time);
+}
+
+// The only caller is ReplyThread. A step of the wall clock changes only when that idle thread ends.
+int sem_clockwait(sem_t* semaphore, clockid_t clock_id, const struct timespec* deadline) {
+  const struct timespec real_time = convert_to_real_time(clock_id, deadline);
+  return sem_timedwait(semaphore, &real_time);
 }
 
 // Covers the descriptors that are open now. Those that RidgeFS opens later have O_CLOEXEC.

@@ -27,6 +27,7 @@
 #include <cstdio>
 #include <cstring>
 #include <numbers>
+#include <numeric>
 #include <stdexcept>
 #include <string>
 #include <system_error>
@@ -250,6 +251,9 @@ void print_percentiles(const char* name, const std::vector<ThreadResult>& result
   std::sort(samples.begin(), samples.end());
   std::printf(",\"%s_p50_ms\":%.3f,\"%s_p99_ms\":%.3f", name, samples[samples.size() / 2], name,
               samples[samples.size() * 99 / 100]);
+  std::printf(",\"%s_mean_ms\":%.3f,\"%s_max_ms\":%.3f", name,
+              std::reduce(samples.begin(), samples.end()) / static_cast<double>(samples.size()), name,
+              samples.back());
 }
 
 int run_burst(const Options& options) {

@@ -90,23 +90,26 @@ Task<Result<SpaceAdmission::Demand>> estimate_demand(const LayoutFetcher& fetche
   if (data_bytes == 0) co_return demand;
   uint32_t added_mirror_count = 0;
   uint32_t stripe_width = 0;
+  uint64_t blob_count = 0;  // Of each chunk.
   for (const MirrorChange& addition : additions) {
     if (get_changed_pool(layout, addition) != pool_id) continue;
     const Geometry geometry = addition.geometry;
     const uint64_t parity_bytes = count_parity_bytes(data_bytes, geometry);
     const uint32_t mirror_count = count_added_mirrors(layout, addition);
     added_mirror_count += mirror_count;
+    const uint32_t unit_count =
+        get_unit_count(std::min(data_bytes, kChunkSize), geometry) + geometry.parity_unit_count;
+    blob_count += uint64_t{unit_count} * (addition.action == MirrorAction::kAddParity ? 1 : mirror_count);
     demand.added_bytes += mirror_count * (data_bytes + parity_bytes);
     if (addition.action == MirrorAction::kAddParity) {
       demand.added_bytes += parity_bytes;
       demand.rewritten_bytes += data_bytes;
     }
-    if (geometry.has_parity()) {
-      stripe_width =
-          std::max<uint32_t>(stripe_width, get_unit_count(std::min(data_bytes, kChunkSize), geometry) +
-                                               geometry.parity_unit_count);
-    }
+    if (geometry.has_parity()) stripe_width = std::max(stripe_width, unit_count);
   }
+  demand.added_bytes =
+      std::max(demand.added_bytes, get_index_reservation(*fetcher.get_connection().get_map(), pool_id,
+                                                         blob_count * layout.chunk_counts.total));
   if (stripe_width > 0) {
     // All units of a stripe are new, and they can share domains with other mirrors.
     demand.domain_count = stripe_width;

@@ -87,7 +87,7 @@ Task<Result<Attributes>> fetch_attributes(ridge_file& file) {
   Client& client = file.thread->get_client();
   RIDGE_CO_ASSIGN(InodeReply reply, co_await client.get_namespace().get_inode(file.thread->get_credentials(),
                                                                               file.handle->get_inode_id()));
-  co_await client.wait_for_concurrent_commit(reply.attributes);
+  RIDGE_CO_TRY(co_await client.wait_for_concurrent_commit(reply.attributes));
   client.apply_buffered_writes(reply.attributes);
   co_return reply.attributes;
 }

@@ -251,7 +251,7 @@ Task<Status> PathRequest::get_attributes(ClientThread& thread) {
   // Another directory may have taken its name.
   if (status.has_error_code(ErrorCode::kNotFound)) co_return co_await get_attributes(thread);
   RIDGE_CO_TRY(status);
-  co_await client.wait_for_concurrent_commit(reply.attributes);
+  RIDGE_CO_TRY(co_await client.wait_for_concurrent_commit(reply.attributes));
   client.apply_buffered_writes(reply.attributes);
   attributes = export_attributes(reply.attributes);
   co_return {};
@@ -274,7 +274,7 @@ Task<Status> PathRequest::list_directory(ClientThread& thread) {
                     co_await client.get_namespace().read_directory(credentials, directory.attributes.inode_id,
                                                                    cursor, true, page_size));
     for (DirectoryEntry& entry : page.entries) {
-      co_await client.wait_for_concurrent_commit(*entry.attributes);
+      RIDGE_CO_TRY(co_await client.wait_for_concurrent_commit(*entry.attributes));
       client.apply_buffered_writes(*entry.attributes);
       entries_.push_back({.attributes = export_attributes(*entry.attributes)});
       entry_names_.push_back(std::move(entry.name));

@@ -8,6 +8,7 @@
 #include "api/mount_table.h"
 #include "cli/mount_query.h"
 #include "config/client_config.h"
+#include "fuse/system_call.h"
 #include "protocol/command_messages.h"
 #include "runtime/real/real_runtime.h"
 
@@ -34,9 +35,8 @@ Result<std::optional<CommandChannel>> request_channel(std::filesystem::path path
   }
   std::vector<std::string> roots;
   for (const std::string& mount_point : table.list_mount_points("/")) {
-    struct stat root_status{};
-    if (::stat((mount_point + "/").c_str(), &root_status) == 0 && root_status.st_dev == status.st_dev)
-      roots.push_back(mount_point + "/");
+    // A stat(2) would wait for each other mount of the host that does not answer.
+    if (read_device_id(mount_point + "/") == status.st_dev) roots.push_back(mount_point + "/");
   }
   if (roots.empty()) {
     return make_error(ErrorCode::kNotPermitted,

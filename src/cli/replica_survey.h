@@ -17,7 +17,8 @@ struct ReplicaSurvey {
   bool has_answer = false;
 };
 
-// Asks the metadata nodes at `addresses`, and the voters that they name, directly. It needs no leader.
+// Asks the metadata nodes at `addresses`, their candidates for the leader of each group, and the voters that
+// any of these name, directly. It needs no leader.
 Task<ReplicaSurvey> survey_replicas(RpcClient& client, std::vector<Address> addresses);
 
 }  // namespace ridge

@@ -73,10 +73,12 @@ class Client::Implementation {
     RIDGE_CO_TRY(reply);
     RIDGE_CO_TRY(require_layout(*reply));
     const bool is_created = reply->is_created;
+    const Attributes attributes = reply->attributes;
     if ((options.access & kWriteAccess) != 0) {
       context.write_path.prefetch_grant(get_shard_id(reply->attributes.inode_id));
     }
     auto handle = std::make_unique<OpenFile::Handle>(context, credentials, options.access, std::move(*reply));
+    RIDGE_CO_TRY(co_await handle->writer->detect_rollback(attributes));
     if (should_truncate && !is_created) RIDGE_CO_TRY(co_await handle->truncate_on_open());
     co_return handle;
   }
@@ -365,6 +367,11 @@ std::optional<OpenFile> Client::defer_create(const Credentials& credentials, con
   return OpenFile(std::move(handle));
 }
 
+std::optional<Attributes> Client::find_committed_attributes(InodeId inode_id) {
+  const FileWriter* writer = implementation_->find_writer(inode_id);
+  return writer == nullptr ? std::nullopt : std::optional(writer->get_committed_attributes());
+}
+
 std::optional<Attributes> Client::find_deferred_attributes(InodeId inode_id) {
   FileWriter* writer = implementation_->find_writer(inode_id);
   if (writer == nullptr || !writer->is_create_deferred()) return std::nullopt;
@@ -386,11 +393,11 @@ void Client::apply_buffered_writes(Attributes& attributes) {
     writer->apply_buffered_writes(attributes);
 }
 
-Task<> Client::wait_for_concurrent_commit(Attributes attributes) {
+Task<Status> Client::wait_for_concurrent_commit(Attributes attributes) {
   FileWriter* writer = implementation_->find_writer(attributes.inode_id);
-  if (writer == nullptr) co_return;
+  if (writer == nullptr) co_return {};
   const std::shared_ptr<FileWriter> reference = writer->shared_from_this();
-  co_await writer->wait_for_concurrent_commit(attributes);
+  co_return co_await writer->wait_for_concurrent_commit(attributes);
 }
 
 Task<> Client::flush_leased_writes(InodeId inode_id) {

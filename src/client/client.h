@@ -96,8 +96,10 @@ class Client {
   // result of lookup, get_inode, link and read_directory.
   void apply_buffered_writes(Attributes& attributes);
   // Call it before that if the size must be exact. It waits for a commit in flight that `attributes` may or
-  // may not include.
-  Task<> wait_for_concurrent_commit(Attributes attributes);
+  // may not include. After an error the size is unknown.
+  Task<Status> wait_for_concurrent_commit(Attributes attributes);
+  // Returns the newest attributes that this client has seen of a file that it has open.
+  std::optional<Attributes> find_committed_attributes(InodeId inode_id);
   // Waits until the file's earlier writes with WriteSource::kLeasedCall are committed or have failed.
   Task<> flush_leased_writes(InodeId inode_id);
   // True if the next leased append would join earlier ones in one commit.

@@ -398,11 +398,27 @@ uint64_t FileWriter::get_projected_size() const {
   return size;
 }
 
-Task<> FileWriter::wait_for_concurrent_commit(const Attributes& attributes) {
+Task<Status> FileWriter::detect_rollback(const Attributes& observed_attributes) {
+  const Generation known_generation = attributes_.data_generation;
+  if (observed_attributes.data_generation >= known_generation) co_return {};
+  // Unlike the observed one, this request cannot precede the commit of `known_generation`.
+  const Result<InodeReply> reply =
+      co_await context_.caller.call_read(get_shard_id(inode_id_), GetInodeRequest{.inode_id = inode_id_});
+  if (!reply.has_error_code(ErrorCode::kStaleHandle)) RIDGE_CO_TRY(reply);
+  // If the file was deleted meanwhile, only `observed_attributes` are known to have been valid.
+  const Attributes& attributes = reply ? reply->attributes : observed_attributes;
+  if (attributes.data_generation < known_generation && attributes_.data_generation == known_generation)
+    attributes_ = attributes;
+  co_return {};
+}
+
+Task<Status> FileWriter::wait_for_concurrent_commit(const Attributes& attributes) {
+  RIDGE_CO_TRY(co_await detect_rollback(attributes));
   if (is_commit_in_flight_ && attributes.data_generation > attributes_.data_generation)
     co_await changes_finished_.wait();
   // A commit that is in flight now was sent after `attributes` were read.
   if (attributes.data_generation > attributes_.data_generation) attributes_ = attributes;
+  co_return {};
 }
 
 void FileWriter::apply_buffered_writes(Attributes& attributes) {

@@ -122,7 +122,12 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   }
   // Also remembers `attributes`, if they are the newest.
   void apply_buffered_writes(Attributes& attributes);
-  Task<> wait_for_concurrent_commit(const Attributes& attributes);
+  // A reply has a generation below that of get_committed_attributes() if it raced with a commit, or if a
+  // restore from a backup or an override has discarded that commit. In that case this replaces them.
+  // It returns an error if the shard does not answer which of the two happened.
+  Task<Status> detect_rollback(const Attributes& observed_attributes);
+  // It includes detect_rollback().
+  Task<Status> wait_for_concurrent_commit(const Attributes& attributes);
   const Attributes& get_committed_attributes() const { return attributes_; }
   Generation get_written_generation() const { return written_generation_; }
   const std::shared_ptr<const FileLayout>& get_layout() const { return layout_; }

@@ -47,9 +47,11 @@ Status FileWriter::check_undone_ranges(const Caller& caller, SyncCall call) cons
     RangeList ranges = entry->second.get_undone_ranges();
     if (call.kind == SyncKind::kUnlock) ranges = intersect_ranges(ranges, unchecked_ranges_.get_ranges());
     if (ranges.empty()) continue;
-    return make_error(ErrorCode::kDataUnavailable,
-                      "bytes {} were discarded by 'ridge lost restore' between their write and its sync",
-                      format_ranges(ranges));
+    return make_error(
+        ErrorCode::kDataUnavailable,
+        "bytes {} were discarded by 'ridge lost restore', 'ridge backup restore' or an override "
+        "between their write and its sync",
+        format_ranges(ranges));
   }
   return {};
 }
@@ -73,7 +75,7 @@ absl::InlinedVector<uint64_t, 3> FileWriter::list_synced_writers(const Caller& c
 std::optional<SaveCheck> FileWriter::plan_save_check(const Caller& caller, SyncCall call) const {
   const bool is_immediate = layout_->sync_mode == SyncMode::kImmediate;
   if (!is_immediate && intact_time_ >= call.start_time) return std::nullopt;
-  SaveCheck check{unchecked_ranges_.get_ranges()};
+  SaveCheck check{.ranges = unchecked_ranges_.get_ranges(), .is_file_open = true};
   TimePoint store_time = unchecked_ranges_.get_first_store_time();
   for (const uint64_t writer_id : list_synced_writers(caller)) {
     const auto entry = unsynced_ranges_.find(writer_id);

@@ -28,7 +28,7 @@ Task<Status> check_saved_ranges(ClientContext& context, Credentials credentials,
     request.map_epoch = context.connection->get_map()->epoch;
     const Result<CheckSavedRangesReply> reply =
         co_await context.caller.call_read(get_shard_id(inode_id), request);
-    if (reply.has_error_code(ErrorCode::kStaleHandle)) co_return {};
+    if (reply.has_error_code(ErrorCode::kStaleHandle) && !check.is_file_open) co_return {};
     if (!reply) co_return add_context(reply.error(), "the committed bytes could not be confirmed");
     if (check.record_restores) check.record_restores(reply->discarded_generations);
     if (const RangeList lost_ranges = intersect_ranges(reply->lost_ranges, check.intact_ranges);

@@ -17,6 +17,7 @@ struct SaveCheck {
   RangeList ranges;  // File offsets. With immediate sync, they must have redundancy unless they are lost.
   RangeList intact_ranges;  // Those of `ranges` that must not be lost.
   bool should_be_readable = false;
+  bool is_file_open = false;  // No unlink has then deleted it, so its absence is an error.
   // Optional. It gets FileLayout::discarded_generations of each reply.
   std::function<void(std::span<const DiscardedGenerations>)> record_restores;
   // If set, the stale mirrors of an immediate file are resynced, with this argument for resync_file().
@@ -24,7 +25,7 @@ struct SaveCheck {
 };
 
 // Returns kDataUnavailable for lost bytes. Waits up to kStoreRetryPeriod for the other requirements, while
-// the shard restores redundancy. A deleted file meets all of them.
+// the shard restores redundancy. A deleted file that is not open meets all of them.
 Task<Status> check_saved_ranges(ClientContext& context, Credentials credentials, InodeId inode_id,
                                 SaveCheck check);
 

@@ -163,9 +163,17 @@ class ClusterConnection::Implementation {
     if (!locators_[index]) {
       const DomainScope scope(TaskDomain::kShared);
       locators_[index] = std::make_unique<LeaderLocator>(
-          router_, shard_id, std::bind_front(&Implementation::get_leader_candidates, this, shard_id));
+          router_, shard_id, std::bind_front(&Implementation::get_leader_candidates, this, shard_id),
+          find_presumed_leader(shard_id));
     }
     return *locators_[index];
+  }
+
+  // A search would connect to each replica, although the preferred one leads whenever it can.
+  std::optional<Address> find_presumed_leader(ShardId shard_id) const {
+    if (shard_id == kRootShard) return std::nullopt;
+    const MetaNodeInfo& node = *find_meta_node(*map_, map_->shards.at(to_integer(shard_id)).replicas.front());
+    return node.is_up ? std::optional(get_replica_address(*map_, node, shard_id)) : std::nullopt;
   }
 
   // Spares the calls to the node's other shards a silence timeout each.
@@ -182,11 +190,11 @@ class ClusterConnection::Implementation {
     if (map_->epoch == 0) return options_.meta_addresses;
     std::vector<Address> addresses = get_replica_addresses(*map_, shard_id);
     if (search_duration < kWideSearchDelay) return addresses;
+    if (shard_id == kRootShard)
+      addresses.insert(addresses.end(), options_.meta_addresses.begin(), options_.meta_addresses.end());
     for (const MetaNodeInfo& node : map_->meta_nodes) {
       if (!node.is_removed || node.is_up) addresses.push_back(get_replica_address(*map_, node, shard_id));
     }
-    if (shard_id == kRootShard)
-      addresses.insert(addresses.end(), options_.meta_addresses.begin(), options_.meta_addresses.end());
     return addresses;
   }
 

@@ -5,7 +5,9 @@
 namespace ridge {
 namespace {
 
-constexpr size_t kMaxCandidateCount = 64;
+constexpr size_t kMaxSourceCandidateCount = 64;
+// Higher, so that a long list from the CandidateSource cannot exclude the addresses in replies.
+constexpr size_t kMaxCandidateCount = 2 * kMaxSourceCandidateCount;
 constexpr Duration kMinPollInterval = 5ms;
 constexpr Duration kMaxPollInterval = 250ms;
 constexpr Duration kMaxSilenceTimeout = 8s;
@@ -27,6 +29,10 @@ Duration extend_silence_timeout(Duration silence_timeout) {
   return std::max(silence_timeout, std::min(2 * silence_timeout, kMaxSilenceTimeout));
 }
 
+void add_unique_address(std::vector<Address>& addresses, Address address) {
+  if (std::ranges::count(addresses, address) == 0) addresses.push_back(std::move(address));
+}
+
 void LatencyEstimator::record_latency(Duration latency) {
   const Duration step = median_latency_ / kLatencyStepDivisor;
   median_latency_ = std::clamp(median_latency_ + (latency > median_latency_ ? step : -step),
@@ -37,8 +43,12 @@ Duration LatencyEstimator::get_overdue_age() const {
   return std::max(kMinOverdueAge, kOverdueLatencyFactor * median_latency_);
 }
 
-LeaderLocator::LeaderLocator(NodeRouter& router, ShardId shard_id, CandidateSource get_candidates)
-    : router_(router), shard_id_(shard_id), get_candidates_(std::move(get_candidates)) {}
+LeaderLocator::LeaderLocator(NodeRouter& router, ShardId shard_id, CandidateSource get_candidates,
+                             std::optional<Address> presumed_leader)
+    : router_(router),
+      shard_id_(shard_id),
+      get_candidates_(std::move(get_candidates)),
+      leader_(std::move(presumed_leader)) {}
 
 void LeaderLocator::forget_leader(const Address& address) {
   if (leader_ == address) leader_.reset();
@@ -118,14 +128,15 @@ Task<> LeaderLocator::run_search() {
   candidates_.clear();
   TaskGroup tasks;
   do {
-    add_candidates(get_candidates_(get_time() - start_time), tasks);
+    add_candidates(get_candidates_(get_time() - start_time), kMaxSourceCandidateCount, tasks);
     if (!leader_) co_await leader_found_.wait_for(kMaxPollInterval);
   } while (!leader_ && result_changed_.has_waiters());
 }
 
-void LeaderLocator::add_candidates(std::vector<Address> addresses, TaskGroup& tasks) {
+void LeaderLocator::add_candidates(std::vector<Address> addresses, size_t max_candidate_count,
+                                   TaskGroup& tasks) {
   for (Address& address : addresses) {
-    if (candidates_.size() < kMaxCandidateCount && candidates_.try_emplace(address).second)
+    if (candidates_.size() < max_candidate_count && candidates_.try_emplace(address).second)
       tasks.spawn(poll_candidate(std::move(address), tasks));
   }
 }
@@ -141,7 +152,7 @@ Task<> LeaderLocator::poll_candidate(Address address, TaskGroup& tasks) {
     candidates_[address] = {true, reply ? std::nullopt : std::optional(reply.error())};
     request.known_candidates = reply ? std::move(reply->candidates) : std::vector<Address>();
     if (reply && reply->is_leader && !leader_) set_leader(address);
-    add_candidates(request.known_candidates, tasks);
+    add_candidates(request.known_candidates, kMaxCandidateCount, tasks);
     if (find_rejection()) result_changed_.notify_all();
   }
 }

@@ -16,6 +16,9 @@ bool is_connection_rejected(const Error& error);
 // because a fixed one would abandon every handshake with a node that is overloaded.
 Duration extend_silence_timeout(Duration silence_timeout);
 
+// Appends `address` unless `addresses` contains it.
+void add_unique_address(std::vector<Address>& addresses, Address address);
+
 // Estimates the median latency of a process's calls to leaders. A failover's few slow calls hardly change it.
 class LatencyEstimator {
  public:
@@ -35,7 +38,9 @@ class LeaderLocator {
   // Returns the addresses to ask. It is called repeatedly, with the duration of the search so far.
   using CandidateSource = std::function<std::vector<Address>(Duration)>;
 
-  LeaderLocator(NodeRouter& router, ShardId shard_id, CandidateSource get_candidates);
+  // The first call goes to `presumed_leader` without a search.
+  LeaderLocator(NodeRouter& router, ShardId shard_id, CandidateSource get_candidates,
+                std::optional<Address> presumed_leader = std::nullopt);
 
   const std::optional<Address>& get_leader() const { return leader_; }
   // Does nothing if the cached leader is no longer `address`.
@@ -61,7 +66,7 @@ class LeaderLocator {
   Task<> wait_for_successor(const Address& leader, bool is_overdue, Event& finished);
   Task<> watch_for_successor();
   Task<> run_search();
-  void add_candidates(std::vector<Address> addresses, TaskGroup& tasks);
+  void add_candidates(std::vector<Address> addresses, size_t max_candidate_count, TaskGroup& tasks);
   Task<> poll_candidate(Address address, TaskGroup& tasks);
   std::optional<Error> find_rejection() const;
   Error make_timeout_error() const;

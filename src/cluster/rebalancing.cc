@@ -7,6 +7,7 @@
 #include <cmath>
 #include <deque>
 
+#include "base/simulation_hooks.h"
 #include "cluster/target_states.h"
 #include "protocol/shard_admin_messages.h"
 #include "runtime/task_group.h"
@@ -14,8 +15,10 @@
 namespace ridge {
 namespace {
 
-constexpr size_t kMaxSourceCount = 32;
-constexpr size_t kMaxBackgroundSourceCount = 4;
+// A source has at most one request in progress, and a request moves up to 8 chunks at a time.
+constexpr size_t kRequestsPerDestination = 4;
+// The least part of a pass for one source. The blobs of a chunk usually fit in it.
+constexpr double kMinSourceBudgetBytes = 2 * kChunkSize;
 // The share of a destination's capacity that one pass may fill before it measures again.
 constexpr double kMaxPassFraction = 0.1;
 // In the background, a deviation below this share of the capacity is not worth a move.
@@ -29,7 +32,9 @@ constexpr Duration kYieldPollInterval = 1s;
 constexpr Duration kMinRequestInterval = 500ms;
 
 bool is_rebalancing_suspended(const ClusterConnection& connection) {
-  return connection.get_settings().is_resync_paused || has_down_target(*connection.get_map());
+  return connection.get_settings().is_resync_paused ||
+         (RIDGE_IS_BUG_PLANTED("rebalancing-waits-for-down-target") &&
+          has_down_target(*connection.get_map()));
 }
 
 struct TargetFill {
@@ -112,6 +117,14 @@ class Rebalancer {
     TimePoint last_move_time;
   };
 
+  // The moves within one FillSet, between two measurements.
+  struct Pass {
+    std::vector<TargetId> destination_ids;  // Sorted.
+    double budget_bytes = 0;                // Not yet assigned to a source.
+    std::optional<Semaphore> request_slots;
+    bool has_lost_destination = false;
+  };
+
   static bool is_uneven(std::span<const TargetFill> fills, double share_fraction, double capacity_fraction) {
     return std::ranges::any_of(fills, [&](const TargetFill& fill) {
       return std::abs(fill.excess_bytes) >
@@ -123,12 +136,14 @@ class Rebalancer {
   Task<Status> run_passes(std::vector<TargetFill>& fills, Level level, double tolerance) {
     while (true) {
       const uint64_t previous_bytes = result_.moved_bytes;
-      for (const FillSet& set : make_fill_sets(fills, level)) {
+      std::vector<Task<bool>> passes;
+      for (FillSet& set : make_fill_sets(fills, level)) {
         if (std::ranges::count(uneven_pool_ids_, set.front().pool_id) > 0 && is_uneven(set, tolerance, 0))
-          co_await run_pass(set);
-        RIDGE_CO_TRY(status_);
+          passes.push_back(run_pass(std::move(set)));
       }
-      if (result_.moved_bytes == previous_bytes) co_return {};
+      const bool is_interrupted = std::ranges::count(co_await when_all(std::move(passes)), false) > 0;
+      RIDGE_CO_TRY(status_);
+      if (result_.moved_bytes == previous_bytes && !is_interrupted) co_return {};
       RIDGE_CO_ASSIGN(fills, co_await measure_targets());
     }
   }
@@ -144,7 +159,8 @@ class Rebalancer {
     });
     std::vector<TargetFill> fills;
     for (const TargetReport& report : cluster.targets) {
-      const TargetInfo* target = cluster.map.find_target(report.id);
+      // This map may be newer than the reply's, and a pass compares its destinations with it.
+      const TargetInfo* target = connection_.get_map()->find_target(report.id);
       if (target == nullptr || !is_target_writable(*target) || !report.is_reachable) continue;
       TargetFill& fill = fills.emplace_back(report.id, report.status.capacity_bytes, report.status.live_bytes,
                                             target->pool_id, target->group_id);
@@ -155,42 +171,65 @@ class Rebalancer {
   }
 
   // Workers spread blobs about evenly over the destinations, so only targets with a similar deficit take
-  // part.
-  Task<> run_pass(std::span<const TargetFill> fills) {
+  // part. Returns false if the pass ended early, because one of them is no longer writable.
+  Task<bool> run_pass(FillSet fills) {
     const double max_deficit_bytes = -fills.back().excess_bytes;
-    std::vector<TargetId> excluded_target_ids;
-    double budget_bytes = 0;
+    Pass pass;
+    double total_excess_bytes = 0;
     for (const TargetFill& fill : fills) {
+      total_excess_bytes += std::max(fill.excess_bytes, 0.0);
       const double deficit_bytes = -fill.excess_bytes;
-      if (deficit_bytes < max_deficit_bytes / 2 || sources_.contains(fill.id)) {
-        excluded_target_ids.push_back(fill.id);
-      } else {
-        budget_bytes += std::min(deficit_bytes, kMaxPassFraction * fill.capacity_bytes + kChunkSize);
-      }
+      if (deficit_bytes < max_deficit_bytes / 2 || sources_.contains(fill.id)) continue;
+      pass.destination_ids.push_back(fill.id);
+      pass.budget_bytes += std::min(deficit_bytes, kMaxPassFraction * fill.capacity_bytes + kChunkSize);
     }
+    std::ranges::sort(pass.destination_ids);
+    pass.request_slots.emplace(kRequestsPerDestination * pass.destination_ids.size());
+    // Each source gives the same fraction of its excess, so that all of their disks take part.
+    const double fraction = pass.budget_bytes / total_excess_bytes;
     TaskGroup tasks;
     for (const TargetFill& fill : fills) {
-      const double byte_count = std::min(fill.excess_bytes, budget_bytes);
-      if (byte_count < 1 || !status_) break;
-      budget_bytes -= byte_count;
-      tasks.spawn(evacuate_target(fill, {fill.id, static_cast<uint64_t>(byte_count), {}, excluded_target_ids},
-                                  budget_bytes));
+      const double byte_count = std::min({fill.excess_bytes, pass.budget_bytes,
+                                          std::max(fraction * fill.excess_bytes, kMinSourceBudgetBytes)});
+      if (byte_count < 1 || !status_ || pass.has_lost_destination) break;
+      pass.budget_bytes -= byte_count;
+      tasks.spawn(evacuate_target(fill, static_cast<uint64_t>(byte_count), pass));
       // A source returns what it could not move to the budget.
-      co_await tasks.join(
-          budget_bytes < 1 ? 0 : (is_background_ ? kMaxBackgroundSourceCount : kMaxSourceCount) - 1);
+      if (pass.budget_bytes < 1) co_await tasks.join();
     }
     co_await tasks.join();
+    co_return !pass.has_lost_destination;
+  }
+
+  // Excludes all other targets, also those of other groups and those that have appeared or returned since the
+  // measurement. Returns false if a destination is not writable: the others would get its part.
+  bool set_destinations(EvacuateTargetRequest& request, const Pass& pass) const {
+    const ClusterMap& map = *connection_.get_map();
+    const PoolId pool_id = map.find_target(request.target_id)->pool_id;
+    request.map_epoch = map.epoch;
+    request.excluded_target_ids.clear();
+    for (const TargetInfo& target : map.targets) {
+      if (std::ranges::binary_search(pass.destination_ids, target.id)) {
+        if (!is_target_writable(target)) return false;
+      } else if (target.pool_id == pool_id) {
+        request.excluded_target_ids.push_back(target.id);
+      }
+    }
+    return true;
   }
 
   // The shards take turns, one page each, so that the moved files are spread over them.
-  Task<> evacuate_target(TargetFill fill, EvacuateTargetRequest request, double& budget_bytes) {
-    request.map_epoch = connection_.get_map()->epoch;
+  Task<> evacuate_target(TargetFill fill, uint64_t max_bytes, Pass& pass) {
+    EvacuateTargetRequest request{fill.id, max_bytes};
     std::deque<std::pair<ShardId, std::string>> cursors;
     const uint32_t shard_count = connection_.get_map()->get_shard_count();
     for (uint32_t index = 0; index < shard_count; ++index)
       cursors.emplace_back(ShardId{(to_integer(fill.id) + index) % shard_count + 1}, "");
-    for (; request.max_bytes > 0 && !cursors.empty() && status_; cursors.pop_front()) {
-      if (is_background_) co_await yield_to_resync();
+    for (; request.max_bytes > 0 && !cursors.empty(); cursors.pop_front()) {
+      const Semaphore::Permit permit = co_await pass.request_slots->acquire();
+      if (is_background_ && status_) co_await yield_to_resync();
+      pass.has_lost_destination |= !set_destinations(request, pass);
+      if (!status_ || pass.has_lost_destination) break;
       const ShardId shard_id = cursors.front().first;
       request.cursor = std::move(cursors.front().second);
       Result<EvacuateTargetReply> reply = co_await connection_.call_shard(shard_id, request);
@@ -205,7 +244,7 @@ class Rebalancer {
       fill.live_bytes -= static_cast<double>(reply->moved_bytes);
       sources_[fill.id] = {fill.live_bytes, get_time()};
     }
-    budget_bytes += static_cast<double>(request.max_bytes);
+    pass.budget_bytes += static_cast<double>(request.max_bytes);
   }
 
   Task<bool> is_resync_busy() {

@@ -1,6 +1,7 @@
 #pragma once
 
 // Moves blobs until each target holds its share: the same fraction of its capacity as its whole pool.
+// Targets that are down, failed or draining take no part, and the others are balanced against each other.
 
 #include "cluster/connection.h"
 #include "protocol/space_messages.h"
@@ -25,8 +26,8 @@ struct RebalanceResult {
 // within a quarter of it, or no blob can move.
 Task<Result<RebalanceResult>> rebalance_targets(ClusterConnection& connection, RebalanceOptions options = {});
 
-// Checks the targets at each `interval`, and rebalances them if they stay uneven. It moves few blobs at a
-// time, and yields to resync and repair. An `interval` of zero turns it off.
+// Checks the targets at each `interval`, and rebalances them if they stay uneven. It yields
+// to resync and repair. An `interval` of zero turns it off.
 class BackgroundRebalancer {
  public:
   BackgroundRebalancer(ClusterConnection& connection, Duration interval);

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <fcntl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <future>
+#include <string>
 
 #include "base/result.h"
 
@@ -15,6 +18,15 @@ inline Status isolate_thread(int kept_descriptor) {
     return make_system_error(errno, "close_range");
   return {};
 }
+
+// open(2) and close(2) for an isolated thread. ThreadSanitizer intercepts the C library's, and takes equal
+// numbers in different descriptor tables for one descriptor.
+inline Result<int> open_isolated_descriptor(const std::string& path, int flags) {
+  const auto descriptor = static_cast<int>(::syscall(SYS_openat, AT_FDCWD, path.c_str(), flags | O_CLOEXEC));
+  if (descriptor < 0) return make_system_error(errno, "open");
+  return descriptor;
+}
+inline void close_isolated_descriptor(int descriptor) { ::syscall(SYS_close, descriptor); }
 
 // Calls `function`, which returns a Result, on a new thread with an empty descriptor table, and waits for it.
 // If `kept_descriptor` is not -1, the table has that one descriptor.

@@ -1,7 +1,6 @@
 #include "fuse/mount.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -62,19 +61,14 @@ constexpr auto kFuseOptions =
 constexpr Duration kInheritanceTimeout = 2s;
 constexpr size_t kMaxNotificationThreadCount = 64;
 constexpr size_t kMaxRefreshThreadCount = 16;
+// The jobs of these pools wait for the event loop.
+constexpr ThreadPoolOptions kHelperPoolOptions{.idle_timeout = 500ms, .may_run_on_caller = false};
 // The reply threads, and a few in each pool with their isolated threads.
 constexpr size_t kMinThreadCount = 24;
 
 bool is_ignored_option(std::string_view name) {
   return std::ranges::count(kIgnoredOptions, name) > 0 || name.starts_with("x-") || name.starts_with("X-") ||
          name.starts_with("comment=") || name.starts_with("user=");
-}
-
-// Under SCHED_BATCH a request does not preempt its caller, so the mount handles more requests for each
-// wake-up (journal/172-mount-small-files.md). A refusal costs only that gain.
-void disable_wakeup_preemption() {
-  const sched_param parameters{};
-  ::sched_setscheduler(0, SCHED_BATCH, &parameters);
 }
 
 // A hypervisor can freeze a guest together with all of its clocks. Only x86 has a flag for it.
@@ -118,11 +112,8 @@ Task<> finish_startup(MountContext& context, Event& initialized, const std::func
 Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogProcess& watchdog,
                          const std::function<void()>& report_ready) {
   RIDGE_CO_TRY(check_thread_limit());
-  ThreadPool refresh_threads(kMaxRefreshThreadCount);
-  ThreadPool notification_threads(kMaxNotificationThreadCount);
-  // A pool that cannot start its first thread runs jobs on the event loop, which these pools' jobs wait for.
-  co_await refresh_threads.run([] {});
-  co_await notification_threads.run([] {});
+  ThreadPool refresh_threads(kMaxRefreshThreadCount, kHelperPoolOptions);
+  ThreadPool notification_threads(kMaxNotificationThreadCount, kHelperPoolOptions);
   ProcInspector inspector(notification_threads);
   // The session outlives the context, whose cancelled requests reply through it.
   FuseSession session;
@@ -151,6 +142,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
   RIDGE_CO_ASSIGN(const MountIdentity identity, identify_mount(options.mount_point));
   client.get_namespace().set_mount_identity(identity);
   inspector.set_device_id(identity.device_id);
+  inspector.set_reply_flusher([&session] { session.flush_replies(); });
   const LockInheritance inheritance(client.get_shard_caller(), identity.location_id,
                                     std::bind_front(may_mount_be_in_use, identity),
                                     std::bind_front(save_all_changes, std::ref(context)));
@@ -226,7 +218,6 @@ Status check_mount_requirements(const MountOptions& options) {
 
 Task<Status> run_mount(MountOptions options, WatchdogProcess& watchdog, std::function<void()> report_ready) {
   ignore_reload_signals();
-  disable_wakeup_preemption();
   // A core dump, even with a size limit of 0, stops the event loop and waits for the threads that wait for
   // it.
   if (::prctl(PR_SET_DUMPABLE, 0) != 0) co_return make_system_error(errno, "cannot disable core dumps");

@@ -3,10 +3,13 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <cstdio>
+#include <cstring>
 #include <span>
 
 #include "fuse/proc_inspector.h"
@@ -145,6 +148,29 @@ bool is_mount_usable(const PathCall& call, const MountPoint& point) {
          (call.kind == kOpen && (call.open_flags & (O_ACCMODE | O_TRUNC)) == 0);
 }
 
+// Returns an empty string on failure.
+std::string read_path(pid_t thread_id, uint64_t address) {
+  constexpr size_t kPieceSize = 512;  // It divides the page size, so no piece extends into an unmapped page.
+  std::string path;
+  for (std::array<char, kPieceSize> piece{}; path.size() < PATH_MAX;) {
+    const uint64_t begin = address + path.size();
+    const size_t size = kPieceSize - begin % kPieceSize;
+    const iovec source{reinterpret_cast<void*>(begin), size};  // NOLINT(performance-no-int-to-ptr)
+    const iovec destination{piece.data(), size};
+    if (::process_vm_readv(thread_id, &destination, 1, &source, 1, 0) != static_cast<ssize_t>(size)) break;
+    const size_t length = ::strnlen(piece.data(), size);
+    path.append(piece.data(), length);
+    if (length < size) return path;
+  }
+  return {};
+}
+
+std::vector<std::string> read_paths(pid_t thread_id, const std::vector<uint64_t>& addresses) {
+  std::vector<std::string> paths(addresses.size());
+  std::ranges::transform(addresses, paths.begin(), std::bind_front(read_path, thread_id));
+  return paths;
+}
+
 }  // namespace
 
 Task<std::optional<PathCall>> ProcInspector::inspect_path_call(pid_t thread_id) {
@@ -159,7 +185,9 @@ Task<std::optional<PathCall>> ProcInspector::inspect_path_call(pid_t thread_id) 
   for (const int index : indexes) {
     if (index != kNoArgument) addresses.push_back(call.arguments[index]);
   }
-  const std::vector<std::string> texts = co_await path_reader_.read_paths(thread_id, std::move(addresses));
+  const std::vector<std::string> texts = co_await caller_reader_.run_read(
+      thread_id, std::bind_front(read_paths, thread_id, std::move(addresses)));
+  if (texts.empty()) co_return std::nullopt;
   const std::vector<MountPoint>* mount_points = mount_table_->list_mount_points(thread_id);
   if (mount_points == nullptr) co_return std::nullopt;
   const MountPoint* first_point = nullptr;

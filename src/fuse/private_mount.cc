@@ -1,26 +1,25 @@
 #include "fuse/private_mount.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <poll.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
-#include <sys/stat.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
-#include <sys/sysmacros.h>
 #include <sys/wait.h>
 
-#include <future>
-#include <thread>
+#include <array>
 
-#include "api/mount_table.h"
+#include "fuse/isolated_thread.h"
 #include "fuse/session.h"
+#include "fuse/unmount_watcher.h"
 #include "runtime/real/unique_descriptor.h"
 
 namespace ridge {
 namespace {
 
-constexpr Duration kUnmountPollInterval = 50ms;
+constexpr Duration kClosePollInterval = 50ms;
 
 // open_tree(2) needs CAP_SYS_ADMIN, which other users than root have only in a new user namespace. So a child
 // process that shares the descriptor table makes the call.
@@ -56,44 +55,51 @@ Result<UniqueDescriptor> mount_connection(int device) {
   return root;
 }
 
-// Keeps `path` in the kernel's cache until the result is destroyed. The thread has its own descriptor table,
-// for the reason in isolated_thread.h.
-std::promise<void> pin_path(std::string path) {
-  std::promise<void> pin;
-  std::thread([path = std::move(path), released = pin.get_future()] {
-    if (::close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return;
-    const UniqueDescriptor descriptor(::open(path.c_str(), O_PATH | O_CLOEXEC));
-    released.wait();
-  }).detach();
-  return pin;
+// Sends a descriptor of `path` to `socket`.
+Status send_path_descriptor(const std::string& path, int socket) {
+  RIDGE_ASSIGN(const int descriptor, open_isolated_descriptor(path, O_PATH));
+  const absl::Cleanup close_descriptor = [descriptor] { close_isolated_descriptor(descriptor); };
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  const msghdr message{.msg_control = control.data(), .msg_controllen = control.size()};
+  cmsghdr* const header = CMSG_FIRSTHDR(&message);
+  *header = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+  *reinterpret_cast<int*>(CMSG_DATA(header)) = descriptor;
+  if (::sendmsg(socket, &message, MSG_NOSIGNAL) < 0) return make_system_error(errno, "sendmsg");
+  return {};
 }
 
-Task<> wait_for_unmount(int root) {
-  struct statx status{};
-  ::statx(root, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status);
-  const UniqueDescriptor table_file(::open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
-  pollfd change{.fd = table_file.get(), .events = POLLPRI};
-  while (true) {
-    const Result<MountTable> table = MountTable::load();
-    if (table && !table->find_config_path(makedev(status.stx_dev_major, status.stx_dev_minor))) co_return;
-    co_await sleep_for(kUnmountPollInterval);
-    while (table && ::poll(&change, 1, 0) == 0) co_await sleep_for(kUnmountPollInterval);
-  }
+// Keeps the refresher's directory in the kernel's cache until `pin` is closed. An isolated thread opens it,
+// and `pin` becomes a socket with that descriptor in its queue, so the thread need not stay.
+Task<> pin_directory(InodeRefresher& refresher, std::string path, ThreadPool& threads,
+                     UniqueDescriptor& pin) {
+  std::array<int, 2> sockets{};
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) co_return;
+  pin = UniqueDescriptor(sockets[0]);
+  auto open_directory = [path = std::move(path), sender = UniqueDescriptor(sockets[1])] {
+    return run_on_isolated_thread(std::bind_front(send_path_descriptor, path, sender.get()), sender.get());
+  };
+  if (co_await threads.run(std::move(open_directory))) refresher.mark_directory_as_cached();
 }
 
 Task<> hold_while_used(MountContext& context, FuseKernelCache& kernel_cache, ThreadPool& threads,
-                       UniqueDescriptor root) {
+                       dev_t device_id, UniqueDescriptor root) {
   // The refresher's threads have their own descriptor tables, and /proc/self names that of the process.
   kernel_cache.set_root_path(fmt::format("/proc/self/fd/{}", root.get()));
-  const std::promise<void> directory_pin =
-      pin_path(kernel_cache.make_absolute_path(context.refresher.get_directory_path()));
-  co_await wait_for_unmount(root.get());
+  UniqueDescriptor directory_pin;
+  TaskGroup tasks;
+  tasks.spawn(pin_directory(context.refresher,
+                            kernel_cache.make_absolute_path(context.refresher.get_directory_path()), threads,
+                            directory_pin));
+  co_await wait_for_unmount(device_id, kernel_cache.get_mount_point());
   while (context.private_mount.open_count > 0 || context.page_cache.has_open_files())
-    co_await sleep_for(kUnmountPollInterval);
+    co_await sleep_for(kClosePollInterval);
   kernel_cache.set_root_path(kernel_cache.get_mount_point());
   context.private_mount.is_closed = true;
   // The end of the file system may wait for the loop.
-  threads.run_detached([root = std::move(root)]() mutable { root = {}; });
+  threads.run_detached([root = std::move(root), pin = std::move(directory_pin)]() mutable {
+    pin = {};
+    root = {};
+  });
 }
 
 }  // namespace
@@ -109,7 +115,7 @@ Task<> hold_private_mount(MountContext& context, FuseSession& session, FuseKerne
     co_return;
   }
   while (root) {
-    co_await hold_while_used(context, kernel_cache, threads, std::move(*root));
+    co_await hold_while_used(context, kernel_cache, threads, session.get_device_id(), std::move(*root));
     while (state.open_count == 0) co_await state.changed.wait();
     root = co_await threads.run(std::bind_front(mount_connection, session.get_descriptor()));
     state.is_closed = false;

@@ -15,11 +15,12 @@ namespace {
 
 constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
 
-std::string read_job_variable(pid_t thread_id) {
+// Returns at most one string.
+std::vector<std::string> read_job_variable(pid_t thread_id) {
   const std::string prefix = fmt::format("{}=", kJobVariable);
   std::ifstream environment(fmt::format("/proc/{}/environ", thread_id));
   for (std::string entry; std::getline(environment, entry, '\0');) {
-    if (entry.starts_with(prefix)) return entry.substr(prefix.size(), kMaxLoadNameLength);
+    if (entry.starts_with(prefix)) return {entry.substr(prefix.size(), kMaxLoadNameLength)};
   }
   return {};
 }
@@ -63,7 +64,10 @@ PendingSignals ProcInspector::read_pending_signals(pid_t thread_id) {
 }
 
 Task<std::string> ProcInspector::read_job_id(pid_t thread_id) {
-  return environment_threads_.run(std::bind_front(read_job_variable, thread_id));
+  const Semaphore::Permit permit = co_await environment_reads_.acquire();
+  const std::vector<std::string> job_ids =
+      co_await caller_reader_.run_read(thread_id, std::bind_front(read_job_variable, thread_id));
+  co_return job_ids.empty() ? std::string() : job_ids.front();
 }
 
 bool ProcInspector::has_thread_ended(pid_t thread_id) { return ::getpgid(thread_id) < 0 && errno == ESRCH; }

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
+#include "fuse/caller_reader.h"
 #include "fuse/mount_table.h"
-#include "fuse/path_reader.h"
 #include "runtime/real/thread_pool.h"
 #include "vfs/caller_inspector.h"
 
@@ -17,6 +18,9 @@ class ProcInspector final : public CallerInspector {
 
   // Call it once the file system is mounted.
   void set_device_id(dev_t device_id) { mount_table_.emplace(device_id); }
+
+  // A thread whose reply is delayed still sleeps, as if it had run since. `flush_replies` must wake it.
+  void set_reply_flusher(std::function<void()> flush_replies) { flush_replies_ = std::move(flush_replies); }
 
   // path_call.cc
   Task<std::optional<PathCall>> inspect_path_call(pid_t thread_id) override;
@@ -52,10 +56,12 @@ class ProcInspector final : public CallerInspector {
 
  private:
   ThreadPool& memory_threads_;
-  // Reading an environment waits for a lock that the process can hold during a request to this mount.
-  ThreadPool environment_threads_{4};
-  PathReader path_reader_;
+  // Reading an environment waits for a lock that the process can hold during a request to this mount. Such
+  // reads must not occupy all threads of `caller_reader_`.
+  Semaphore environment_reads_{4};
+  CallerReader caller_reader_;
   std::optional<MountPointTable> mount_table_;
+  std::function<void()> flush_replies_ = [] {};
 };
 
 }  // namespace ridge

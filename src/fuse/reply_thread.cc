@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <functional>
 
 #include "base/units.h"
 #include "runtime/real/unique_descriptor.h"
@@ -20,6 +19,7 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kMaxReplySize = 160 * kKiB;
 constexpr Duration kMaxPollTime = 1ms;
 constexpr Duration kCpuCheckInterval = 1ms;
+constexpr Duration kIdleTimeout = 100ms;
 
 // Returns -1 if the thread has ended. It takes no lock of the allocator, which the event loop may need. The
 // format is that of proc_pid_stat(5).
@@ -38,24 +38,38 @@ int read_thread_cpu(pid_t thread_id) {
 
 }  // namespace
 
+ReplyThread::ReplyThread(int descriptor) : descriptor_(descriptor) { ::sem_init(&wakeups_, 0, 0); }
+
 ReplyThread::~ReplyThread() {
   flush_reply();
-  thread_.request_stop();
-  caller_id_ = -1;
-  caller_id_.notify_one();
+  is_stopping_ = true;
+  ::sem_post(&wakeups_);
+  if (thread_) ::pthread_join(*thread_, nullptr);
+  ::sem_destroy(&wakeups_);
+}
+
+// Returns false if there is no thread.
+bool ReplyThread::wake_thread(pid_t caller_id) {
+  const pid_t previous_id = caller_id_.exchange(caller_id);
+  if (previous_id == kSleeping) ::sem_post(&wakeups_);
+  if (previous_id != kEnded) return true;
+  if (!thread_ || ::pthread_tryjoin_np(*thread_, nullptr) == 0) {
+    const auto run_thread = [](void* self) -> void* {
+      static_cast<ReplyThread*>(self)->run();
+      return nullptr;
+    };
+    if (::pthread_create(&thread_.emplace(), nullptr, run_thread, this) == 0) return true;
+    thread_.reset();
+  }
+  caller_id_ = kEnded;
+  return false;
 }
 
 bool ReplyThread::offer_reply(pid_t caller_id, std::span<const iovec> vectors) {
   flush_reply();
   size_t size = 0;
   for (const iovec& vector : vectors) size += vector.iov_len;
-  if (size > kMaxReplySize) return false;
-  try {
-    if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&ReplyThread::run, this));
-  } catch (const std::system_error&) {
-    return false;
-  }
-  if (caller_id_.exchange(caller_id) == 0) caller_id_.notify_one();
+  if (size > kMaxReplySize || !wake_thread(caller_id)) return false;
   Reply* const reply =
       std::ranges::find_if(replies_, [](const Reply& entry) { return entry.state == State::kFree; });
   if (reply == replies_.end() || cpu_ < 0 || cpu_ == ::sched_getcpu()) return false;
@@ -76,14 +90,17 @@ void ReplyThread::flush_reply() {
   if (state != State::kFree) std::ignore = ::write(descriptor_, reply->bytes.data(), reply->bytes.size());
 }
 
-void ReplyThread::run(const std::stop_token& stop_token) {
+void ReplyThread::run() {
   const sched_param parameters{};
   if (::sched_setscheduler(0, SCHED_IDLE, &parameters) != 0) return;
-  while (!stop_token.stop_requested()) {
-    caller_id_.wait(0);
+  while (!is_stopping_) {
     poll_replies();
     cpu_ = -1;
-    caller_id_ = 0;
+    caller_id_ = kSleeping;
+    const Duration end_time = (Clock::now() + kIdleTimeout).time_since_epoch();
+    const timespec deadline{end_time / 1s, end_time % 1s / 1ns};
+    if (::sem_clockwait(&wakeups_, CLOCK_MONOTONIC, &deadline) == 0) continue;
+    if (pid_t expected_id = kSleeping; caller_id_.compare_exchange_strong(expected_id, kEnded)) return;
   }
 }
 

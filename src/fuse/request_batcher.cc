@@ -42,14 +42,15 @@ void RequestBatcher::record_request(const fuse_in_header& header) {
   caller.local_request_count = std::min(caller.local_request_count + 1, kMaxLocalRequestCount);
 }
 
-void RequestBatcher::record_reply(const fuse_out_header& header) {
+uint32_t RequestBatcher::record_reply(const fuse_out_header& header) {
   const auto caller = std::ranges::find(callers_, header.unique, &Caller::pending_request_id);
   // A notification has the id zero.
-  if (header.unique == 0 || caller == callers_.end()) return;
+  if (header.unique == 0 || caller == callers_.end()) return 0;
   if (caller->event_time <= get_last_send_time()) caller->local_request_count = 0;
   caller->pending_request_id = 0;
   caller->event_time = get_time();
   record_transfer(header.len, caller->event_time);
+  return caller->opcode;
 }
 
 Duration RequestBatcher::get_max_delay() const {

@@ -20,7 +20,8 @@ class RequestBatcher final : public SendGate {
 
   Duration get_max_delay() const override;
   void record_request(const fuse_in_header& header);
-  void record_reply(const fuse_out_header& header);
+  // Returns the opcode of the request, or zero unless a thread is known to wait for the reply.
+  uint32_t record_reply(const fuse_out_header& header);
 
  private:
   struct Caller {

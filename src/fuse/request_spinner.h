@@ -21,6 +21,9 @@ class RequestSpinner {
   void record_request(const fuse_in_header& header);
   // Returns false if the session must write the reply itself.
   bool offer_reply(std::span<const iovec> vectors);
+  void flush_replies() {
+    for (Caller& caller : callers_) caller.reply_thread.flush_reply();
+  }
   // Returns false if the session may sleep until the next request. Otherwise call it again without sleeping.
   bool continue_spinning();
 

@@ -99,8 +99,6 @@ struct FuseSession::Callbacks {
   // FUSE_INIT.
   static ssize_t write_reply(int descriptor, iovec* vectors, int count, void* context) {
     FuseSession& self = *static_cast<FuseSession*>(context);
-    if (std::this_thread::get_id() == self.loop_thread_id_ && self.batcher_)
-      self.batcher_->record_reply(*static_cast<const fuse_out_header*>(vectors[0].iov_base));
     if (self.is_initializing_ && count == 2 && vectors[1].iov_len >= sizeof(fuse_init_out)) {
       auto& reply = *static_cast<fuse_init_out*>(vectors[1].iov_base);
       reply.flags = static_cast<uint32_t>(self.init_flags_);
@@ -109,15 +107,17 @@ struct FuseSession::Callbacks {
                     reply.flags2, reply.max_write, reply.max_pages);
     }
     if (std::this_thread::get_id() != self.loop_thread_id_) return ::writev(descriptor, vectors, count);
+    const auto& header = *static_cast<const fuse_out_header*>(vectors[0].iov_base);
+    const uint32_t opcode = self.batcher_ ? self.batcher_->record_reply(header) : 0;
     const bool may_be_delayed = !std::exchange(self.should_write_at_once_, false);
     if (char* const timeout = std::exchange(self.attribute_timeout_, nullptr)) {
       const auto body = replace_word(vectors[1], offsetof(fuse_attr_out, attr_valid_nsec), timeout);
       const std::array reply = {vectors[0], body[0], body[1], body[2]};
       return ::writev(descriptor, reply.data(), reply.size());
     }
-    if (may_be_delayed && self.spinner_ && self.spinner_->offer_reply({vectors, vectors + count}))
-      return static_cast<fuse_out_header*>(vectors[0].iov_base)->len;
-    return write_message(descriptor, {vectors, vectors + count});
+    const std::span message(vectors, count);
+    if (may_be_delayed && self.delay_reply(opcode, message)) return header.len;
+    return write_message(descriptor, message);
   }
 
   static ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*context*/) {
@@ -183,8 +183,12 @@ Task<Status> FuseSession::serve(std::function<void()> report_ready) {
   // Nothing would flush a reply that is offered after this loop has ended.
   const absl::Cleanup stop_spinning = [this] { spinner_.reset(); };
   HostLoad host_load(kLoadSampleInterval);
-  batcher_.emplace([&host_load] { return host_load.get_queue_length(); });
-  const absl::Cleanup stop_batching = [this] { batcher_.reset(); };
+  batcher_.emplace([this] { return queue_length_; });
+  reply_batch_.emplace(fuse_session_fd(session_));
+  const absl::Cleanup stop_batching = [this] {
+    batcher_.reset();
+    reply_batch_.reset();
+  };
   CpuBinder cpu_binder;
   Buffer buffer;
   while (!exit_status_) {
@@ -194,11 +198,24 @@ Task<Status> FuseSession::serve(std::function<void()> report_ready) {
     } else {
       co_await watcher.wait_readable();
     }
-    if (host_load.get_queue_length() >= kMinBindingQueueLength) cpu_binder.bind_thread();
+    queue_length_ = host_load.get_queue_length();
+    if (queue_length_ >= kMinBindingQueueLength) cpu_binder.bind_thread();
     co_await read_requests(buffer);
     batcher_->release_waiters_if_open();
   }
   co_return *exit_status_;
+}
+
+// Returns false if the reply must be written now. `opcode` is the result of RequestBatcher::record_reply().
+bool FuseSession::delay_reply(uint32_t opcode, std::span<const iovec> message) {
+  if (queue_length_ == 0) return spinner_ && spinner_->offer_reply(message);
+  // The kernel can apply the replies to transfers while they are written, and not when their callers run.
+  return opcode != 0 && opcode != FUSE_READ && opcode != FUSE_WRITE && reply_batch_->offer_reply(message);
+}
+
+void FuseSession::flush_replies() {
+  if (spinner_) spinner_->flush_replies();
+  if (reply_batch_) reply_batch_->flush_replies();
 }
 
 // There is only one reader, because the requests of one asynchronous append must keep their order.
@@ -229,7 +246,7 @@ Task<> FuseSession::read_requests(Buffer& buffer) {
 
 Buffer FuseSession::dispatch_request(const Buffer& buffer, size_t length) {
   const auto& header = *reinterpret_cast<const fuse_in_header*>(buffer.data());
-  if (spinner_) spinner_->record_request(header);
+  if (spinner_ && queue_length_ == 0) spinner_->record_request(header);
   batcher_->record_request(header);
   write_streams_.record_transfer(static_cast<pid_t>(header.pid), length);
   if (is_initializing_) {

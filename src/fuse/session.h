@@ -3,9 +3,11 @@
 #include <fuse_lowlevel.h>
 
 #include <functional>
+#include <thread>
 
 #include "fuse/expiring_value.h"
 #include "fuse/mount.h"
+#include "fuse/reply_batch.h"
 #include "fuse/request_batcher.h"
 #include "fuse/request_spinner.h"
 #include "layout/ranges.h"
@@ -35,11 +37,14 @@ class FuseSession {
 
   // False if the mount was detached, moved or covered.
   bool is_at_mount_point() const;
+  dev_t get_device_id() const { return device_id_; }
   const std::string& get_mount_point() const { return mount_point_; }
   int get_descriptor() const { return fuse_session_fd(session_); }
   Dispatcher& get_dispatcher() const { return *dispatcher_; }
   // Returns `bytes`, which are part of the request that is being dispatched, in memory that outlives it.
   Bytes keep_request_bytes(std::string_view bytes);
+  // Writes the delayed replies, so that each thread that was answered has been woken.
+  void flush_replies();
 
   // Returns false if the kernel does not have the inode.
   bool invalidate_attributes(InodeId inode_id) {
@@ -70,6 +75,7 @@ class FuseSession {
   struct Callbacks;
 
   std::function<void()> prepare_notification(std::function<void()> send_notification) const;
+  bool delay_reply(uint32_t opcode, std::span<const iovec> message);
   Task<> read_requests(Buffer& buffer);
   // Returns `buffer`, or an empty one if the request has kept it.
   Buffer dispatch_request(const Buffer& buffer, size_t length);
@@ -86,7 +92,9 @@ class FuseSession {
   Buffer request_buffer_;
   StreamDetector write_streams_;
   const std::thread::id loop_thread_id_ = std::this_thread::get_id();
+  double queue_length_ = 0;  // Of HostLoad, at the last wake-up.
   std::optional<RequestBatcher> batcher_;
+  std::optional<ReplyBatch> reply_batch_;  // It exists while `batcher_` does.
   std::optional<RequestSpinner> spinner_;
   std::unique_ptr<ExpiringValue> lease_words_;  // Only with leases.
   char* attribute_timeout_ = nullptr;           // Of the next reply, in `lease_words_`.

@@ -178,6 +178,7 @@ Task<std::optional<uint64_t>> ProcInspector::find_spliced_file_size(pid_t thread
 bool ProcInspector::can_observe_preemption(pid_t thread_id) { return find_cpu_time(thread_id) > 0; }
 
 Task<> ProcInspector::wait_for_preempted_threads(std::vector<pid_t> thread_ids) {
+  if (!thread_ids.empty()) flush_replies_();
   const TimePoint deadline = get_time() + kMaxPreemptionTime;
   std::vector<std::optional<uint64_t>> cpu_times(thread_ids.size());
   std::ranges::transform(thread_ids, cpu_times.begin(), find_cpu_time_if_runnable);
@@ -190,6 +191,7 @@ Task<> ProcInspector::wait_for_preempted_threads(std::vector<pid_t> thread_ids) 
 }
 
 Task<> ProcInspector::wait_for_call_return(pid_t thread_id) {
+  flush_replies_();
   const TimePoint deadline = get_time() + kCallReturnTimeout;
   std::optional<uint64_t> cpu_time_ns = find_cpu_time(thread_id);
   const uint64_t start_cpu_time_ns = cpu_time_ns.value_or(0);

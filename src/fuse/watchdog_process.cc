@@ -9,6 +9,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <csignal>
@@ -26,7 +27,6 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kMaxFileCount = size_t{1} << 22;
 constexpr size_t kMaxThreadCount = 1024;
 constexpr uint64_t kSplitCount = 8;
-constexpr int kIdlePollIntervalMs = 100;
 constexpr int kBusyPollIntervalMs = 10;
 
 }  // namespace
@@ -117,6 +117,11 @@ void fail_requests(int device) {
   }
 }
 
+int get_poll_timeout_ms(TimePoint deadline) {
+  const Duration timeout = std::clamp<Duration>(deadline - Clock::now(), {}, kWatchdogTimeout);
+  return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
+}
+
 [[noreturn]] void run_watchdog(const WatchdogProcess::SharedState& state, int device, int lifetime_pipe) {
   // Signals to the mount's process group or name must not stop this process too.
   ::setsid();
@@ -133,9 +138,10 @@ void fail_requests(int device) {
   Invalidator invalidator(device);
   std::optional<TimePoint> handled_deadline;
   pollfd hangup{.fd = lifetime_pipe, .events = POLLIN};
-  while (::poll(&hangup, 1, invalidator.is_busy() ? kBusyPollIntervalMs : kIdlePollIntervalMs) <= 0) {
+  for (int timeout_ms = 0; ::poll(&hangup, 1, timeout_ms) <= 0;) {
     const TimePoint now = Clock::now();
-    if (const TimePoint deadline = state.deadline; deadline != handled_deadline) {
+    const TimePoint deadline = state.deadline;
+    if (deadline != handled_deadline) {
       invalidator.cancel_queued_jobs();
       if (now >= deadline) {
         handled_deadline = deadline;
@@ -143,6 +149,8 @@ void fail_requests(int device) {
       }
     }
     invalidator.advance_jobs();
+    timeout_ms = get_poll_timeout_ms(deadline == handled_deadline ? TimePoint::max() : deadline);
+    if (invalidator.is_busy()) timeout_ms = std::min(timeout_ms, kBusyPollIntervalMs);
   }
   // The kernel keeps the pages of open files after the connection has ended.
   invalidator.cancel_queued_jobs();

@@ -36,13 +36,15 @@ struct TargetInfo {
   // the blobs that it expects there.
   uint64_t reconcile_sequence = 0;
   TargetHealth health = TargetHealth::kHealthy;
-  // The space that only resync may use. All of it is free while `available_bytes` is not 0.
+  // The free part of the space that only resync may use. That is all of it while `available_bytes` is not 0.
   uint64_t resync_reserve_bytes = 0;
   // It is kFailed because an operator failed it or replaced its disk, and not only by the failure delay.
   bool is_declared_lost = false;
   PoolId pool_id{};  // Never changes.
   PlacementGroupId group_id{};
   bool is_rotational = false;
+  // If reservations count at least this for each blob, the blobs that fit the capacity also fit the index.
+  uint64_t min_blob_bytes = 0;
 };
 
 struct ServerInfo {
@@ -82,6 +84,7 @@ struct PoolInfo {
   std::string name;
   uint64_t reserved_bytes =
       0;  // What each target keeps free for the copies and parity that files still lack.
+  uint64_t min_blob_bytes = 0;  // The highest of its usable targets.
 };
 
 // The membership of the cluster. Entries are never removed and ids are dense: the entry with id n is at

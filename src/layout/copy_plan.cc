@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "layout/domain_assignment.h"
 #include "layout/health.h"
 #include "layout/layer_ranges.h"
 #include "layout/merge_rule.h"
@@ -126,17 +127,35 @@ size_t count_protected_layers(const Chunk& chunk, const ChunkCopy& source, const
   return source.layers.rend() - std::find_if(source.layers.rbegin(), source.layers.rend(), is_protected);
 }
 
-// True if `scope` names only mirrors that are current, so that its plan can only merge.
-bool is_merge_only(const ResyncScope& scope, const Participants& participants) {
-  return !scope.only_mirror_ids.empty() &&
-         std::ranges::all_of(participants, [](const Participant& participant) {
-           return participant.is_current &&
-                  (participant.parity_mirror == nullptr || has_complete_parity(*participant.copy));
-         });
+// True if all participants are current, so that a plan can only merge.
+bool is_merge_only(const Participants& participants) {
+  return std::ranges::all_of(participants, [](const Participant& participant) {
+    return participant.is_current &&
+           (participant.parity_mirror == nullptr || has_complete_parity(*participant.copy));
+  });
 }
 
 bool lacks_redundancy(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map) {
   return is_chunk_stale(layout, chunk) || !find_misplaced_blobs(chunk, {}, map).empty();
+}
+
+// False if a pool has enough failure domains for the plan, but too few of them have space for a unit.
+bool has_space_for_plan(const FileLayout& layout, const Chunk& chunk, const ResyncPlan& plan,
+                        const ClusterMap& map) {
+  return std::ranges::all_of(list_planned_copies(chunk, plan), [&](const CopyResult& result) {
+    if (!result.layer) return true;
+    const PoolId pool_id = find_mirror(layout, result.mirror_id)->pool_id;
+    const uint32_t required_count =
+        get_required_domain_count(select_pool_mirrors(layout, pool_id), count_bytes(result.layer->ranges));
+    absl::flat_hash_set<DomainId> domain_ids;
+    for (const TargetInfo& target : map.targets) {
+      if (target.pool_id == pool_id && is_target_usable(target) &&
+          has_space_for_unit(target, result.layer->unit_size))
+        domain_ids.insert(target.domain_id);
+      if (domain_ids.size() >= required_count) return true;
+    }
+    return count_usable_domains(map, pool_id) < required_count;
+  });
 }
 
 // Counts the oldest layers of `source` that must stay for the ranges of the others to fit in one layer.
@@ -189,8 +208,8 @@ ResyncPlan plan_copies(const FileLayout& layout, const Chunk& chunk, const Clust
   for (const Participant& participant : participants)
     kept_count = std::min(kept_count, count_reusable_layers(source, participant, map, may_fold_for_space));
   // Such a merge adds no redundancy, so it must not replace the layers that have some.
-  if (!should_rewrite && kept_count < source.layers.size() && is_merge_only(scope, participants) &&
-      lacks_redundancy(layout, chunk, map)) {
+  if (!should_rewrite && kept_count < source.layers.size() && !scope.only_mirror_ids.empty() &&
+      is_merge_only(participants) && lacks_redundancy(layout, chunk, map)) {
     const size_t protected_count = count_protected_layers(chunk, source, map);
     kept_count = std::max(kept_count, protected_count);
     if (protected_count > 0 && !make_patch(source, kept_count)) kept_count = count_unmergeable_layers(source);
@@ -213,6 +232,12 @@ ResyncPlan plan_copies(const FileLayout& layout, const Chunk& chunk, const Clust
                    kept_count >= count_protected_layers(chunk, source, map);
   plan.is_degraded_fold = is_delayed && scope.allows_degraded_fold && !plan.is_urgent && !should_rewrite;
   plan.is_atomic = merge_count > 1 && !plan.is_urgent && !plan.is_degraded_fold;
+  // Below the bounds a merge is optional, so the file must not count as unprotected for one that does not
+  // fit. It can also widen the stripes, which then have to share domains.
+  if (!plan.empty() && !should_fold && !is_merge_urgent(source) && is_merge_only(participants) &&
+      !lacks_redundancy(layout, chunk, map) &&
+      (!has_space_for_plan(layout, chunk, plan, map) || lowers_fault_tolerance(layout, chunk, plan, map)))
+    return {};
   return plan;
 }
 

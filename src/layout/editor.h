@@ -105,8 +105,10 @@ class LayoutEditor {
   // Background work.
 
   // `snapshot` is the layout that the worker was given. Returns true if any part was accepted.
-  // The caller must not commit it unless the grant of its new blobs is open.
-  Result<bool> apply_resync(const FileLayout& snapshot, const ResyncScope& scope, ResyncResult result);
+  // The caller must not commit it unless the grant of its new blobs is open. It returns kConflict if the
+  // result lowers the chunk's fault tolerance and `must_keep_tolerance` returns true.
+  Result<bool> apply_resync(const FileLayout& snapshot, const ResyncScope& scope, ResyncResult result,
+                            const std::function<bool()>& must_keep_tolerance = {});
   // The same for the copies and parity of `write`, whose first copy is committed. It accepts parity while the
   // chunk has those very blobs, and copies while they are its last change. Returns true if it changed the
   // layout.
@@ -167,6 +169,7 @@ class LayoutEditor {
   bool has_full_redundancy(const ChunkWrite& write) const;
   bool discards_redundancy(const ChunkWrite& write) const;
   void begin_generation(uint64_t new_size, SyncMode sync_mode);
+  void record_discarded_generations(DiscardedGenerations generations);
   void zero_range(ByteRange range, uint64_t new_size);
   void write_chunk(ChunkWrite write);
   void assign_parity_mirror(MirrorId mirror_id, Layer& layer) const;

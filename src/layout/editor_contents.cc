@@ -152,6 +152,8 @@ void LayoutEditor::begin_generation(uint64_t new_size, SyncMode sync_mode) {
     mirror.generation = get_next_generation();
     mirror.size = new_size;
   }
+  if (layout_.data_generation < minimum_version_)
+    record_discarded_generations({layout_.data_generation, minimum_version_});
   layout_.data_generation = get_next_generation();
   if (new_size < layout_.size) layout_.truncation_generation = layout_.data_generation;
   layout_.size = new_size;

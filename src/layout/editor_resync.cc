@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "layout/editor.h"
+#include "layout/health.h"
 #include "layout/layer_ranges.h"
 #include "layout/omitted_bytes.h"
 
@@ -90,6 +91,14 @@ bool apply_to_candidate(Chunk& chunk, const ResyncResult& result, const CopyResu
   return true;
 }
 
+// False if `result` can only add blobs to the chunk.
+bool replaces_blobs(const Chunk& chunk, const ResyncResult& result) {
+  return !result.replacements.empty() || std::ranges::any_of(result.copies, [&](const CopyResult& copy) {
+    const ChunkCopy* old_copy = find_copy(chunk, copy.mirror_id);
+    return copy.has_new_data && old_copy != nullptr && !old_copy->layers.empty();
+  });
+}
+
 }  // namespace
 
 // Follows a result that brought one chunk of the mirror to `generation`.
@@ -110,7 +119,8 @@ void LayoutEditor::record_mirror_progress(const FileLayout& snapshot, MirrorId m
 }
 
 Result<bool> LayoutEditor::apply_resync(const FileLayout& snapshot, const ResyncScope& scope,
-                                        ResyncResult result) {
+                                        ResyncResult result,
+                                        const std::function<bool()>& must_keep_tolerance) {
   for (const CopyResult& copy : result.copies) {
     if (!copy.layer) continue;
     RIDGE_TRY(check_targets(*copy.layer));
@@ -126,6 +136,9 @@ Result<bool> LayoutEditor::apply_resync(const FileLayout& snapshot, const Resync
 
   set_missing_flags(chunk, result.missing_blob_ids, true);
   if (result.chunk_generation < chunk.generation) RIDGE_RECORD_BRANCH("resync result overtaken by a write");
+  const uint32_t old_tolerance =
+      must_keep_tolerance && replaces_blobs(chunk, result) ? get_fault_tolerance(chunk, map_) : 0;
+  absl::InlinedVector<MirrorId, 4> updated_mirror_ids;
   bool is_accepted = false;
   for (const BlobReplacement& replacement : result.replacements) {
     visit_blobs(chunk, [&](BlobRef& blob) {
@@ -158,9 +171,18 @@ Result<bool> LayoutEditor::apply_resync(const FileLayout& snapshot, const Resync
     if (!changes_contents) continue;
     if (RIDGE_IS_BUG_PLANTED("resync-ignores-later-writes"))
       find_copy(chunk, mirror->id)->generation = chunk.generation;
-    record_mirror_progress(snapshot, mirror->id, result.chunk_generation);
+    updated_mirror_ids.push_back(mirror->id);
   }
   if (!is_accepted && result.missing_blob_ids.empty()) return false;
+  if (const uint32_t tolerance = old_tolerance > 0 ? get_fault_tolerance(chunk, map_) : 0;
+      tolerance < old_tolerance && must_keep_tolerance()) {
+    RIDGE_RECORD_BRANCH("resync result with less fault tolerance refused");
+    return make_error(ErrorCode::kConflict,
+                      "the new blobs of chunk {} would lower its fault tolerance from {} to {}", chunk.index,
+                      old_tolerance, tolerance);
+  }
+  for (const MirrorId mirror_id : updated_mirror_ids)
+    record_mirror_progress(snapshot, mirror_id, result.chunk_generation);
   store_chunk(&*old_chunk, std::move(chunk));
   advance_current_mirrors(scope);
   finish_edit();

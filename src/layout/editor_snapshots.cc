@@ -98,6 +98,15 @@ void LayoutEditor::set_truncating_session(SessionId session_id) {
   if (std::exchange(layout_.truncating_session_id, session_id) != session_id) finish_edit();
 }
 
+void LayoutEditor::record_discarded_generations(DiscardedGenerations generations) {
+  std::vector<DiscardedGenerations>& discarded = layout_.discarded_generations;
+  discarded.push_back(generations);
+  if (discarded.size() <= kMaxRecordedRestoreCount) return;
+  discarded[1].snapshot_generation =
+      std::min(discarded[0].snapshot_generation, discarded[1].snapshot_generation);
+  discarded.erase(discarded.begin());
+}
+
 Status LayoutEditor::restore_retained_snapshot(bool are_chunks_checked, bool is_dry_run) {
   RIDGE_ASSIGN(const std::vector<MirrorId> mirror_ids, list_restored_mirrors(layout_));
   const RetainedSnapshot snapshot = *layout_.retained_snapshot;
@@ -114,13 +123,7 @@ Status LayoutEditor::restore_retained_snapshot(bool are_chunks_checked, bool is_
   }
   if (is_dry_run) return {};
 
-  std::vector<DiscardedGenerations>& discarded = layout_.discarded_generations;
-  discarded.push_back({snapshot.generation, generation});
-  if (discarded.size() > kMaxRecordedRestoreCount) {
-    discarded[1].snapshot_generation =
-        std::min(discarded[0].snapshot_generation, discarded[1].snapshot_generation);
-    discarded.erase(discarded.begin());
-  }
+  record_discarded_generations({snapshot.generation, generation});
   layout_.data_generation = generation;
   layout_.size = snapshot.size;
   layout_.failed_save = std::max(layout_.failed_save, snapshot.failed_save);

@@ -1,7 +1,5 @@
 #include "layout/health.h"
 
-#include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
@@ -15,66 +13,27 @@ namespace {
 
 constexpr uint32_t kUnlimited = std::numeric_limits<uint32_t>::max();
 
-// The domain of each usable blob of a layer.
-template <typename Predicate>
-std::vector<DomainId> list_usable_domains(const Layer& layer, const ClusterMap& map, Predicate is_usable) {
-  std::vector<DomainId> domain_ids;
-  visit_blobs(layer, [&](const BlobRef& blob) {
-    if (is_usable(blob)) domain_ids.push_back(map.find_target(blob.target_id)->domain_id);
-  });
-  return domain_ids;
+using DomainList = absl::InlinedVector<DomainId, 32>;
+using CountList = absl::InlinedVector<uint32_t, 32>;
+
+// Returns how often each domain occurs, and leaves each once in `domain_ids`.
+CountList count_duplicates(DomainList& domain_ids) {
+  std::ranges::sort(domain_ids);
+  CountList counts;
+  for (size_t index = 0; index < domain_ids.size(); ++index) {
+    if (index == 0 || domain_ids[index] != domain_ids[index - 1]) counts.push_back(0);
+    ++counts.back();
+  }
+  domain_ids.erase(std::ranges::unique(domain_ids).begin(), domain_ids.end());
+  return counts;
 }
 
 // Returns the fewest of `weights` that add up to `total`.
-uint32_t count_largest_summands(std::vector<uint32_t> weights, uint32_t total) {
+uint32_t count_largest_summands(CountList weights, uint32_t total) {
   std::ranges::sort(weights, std::greater());
   uint32_t count = 0;
   for (uint32_t sum = 0; sum < total; ++count) sum += weights[count];
   return count;
-}
-
-// Returns how many domains must fail to make a byte unreadable, given its extent in each source. Zero means
-// that it is unreadable now. It is exact for up to two stripes with parity, or for stripes that share no
-// domain, and otherwise a lower bound.
-template <typename Predicate>
-uint32_t count_fatal_losses(std::span<const Extent* const> sources, const ClusterMap& map,
-                            Predicate is_usable) {
-  // Every domain that holds the byte itself must fail.
-  absl::btree_set<DomainId> holder_ids;
-  for (const Extent* source : sources) {
-    if (source->layer == nullptr) return kUnlimited;
-    const BlobRef& unit = source->layer->units[source->unit_index];
-    if (is_usable(unit)) holder_ids.insert(map.find_target(unit.target_id)->domain_id);
-  }
-  // Then each stripe with parity must lose units until fewer than k remain.
-  absl::btree_map<DomainId, uint32_t> stripe_count_by_domain;
-  uint32_t max_loss_count = 0;
-  uint32_t total_loss_count = 0;
-  for (const Extent* source : sources) {
-    if (!source->layer->parity) continue;
-    absl::btree_map<DomainId, uint32_t> unit_count_by_domain;
-    uint32_t unit_count = 0;
-    for (const DomainId domain_id : list_usable_domains(*source->layer, map, is_usable)) {
-      if (holder_ids.contains(domain_id)) continue;
-      ++unit_count_by_domain[domain_id];
-      ++unit_count;
-    }
-    const auto needed_count = static_cast<uint32_t>(source->layer->units.size());
-    if (unit_count < needed_count) continue;
-    std::vector<uint32_t> unit_counts;
-    for (const auto& [domain_id, count] : unit_count_by_domain) {
-      unit_counts.push_back(count);
-      ++stripe_count_by_domain[domain_id];
-    }
-    const uint32_t loss_count = count_largest_summands(std::move(unit_counts), unit_count - needed_count + 1);
-    max_loss_count = std::max(max_loss_count, loss_count);
-    total_loss_count += loss_count;
-  }
-  std::vector<uint32_t> stripe_counts;
-  stripe_counts.reserve(stripe_count_by_domain.size());
-  for (const auto& [domain_id, count] : stripe_count_by_domain) stripe_counts.push_back(count);
-  return static_cast<uint32_t>(holder_ids.size()) +
-         std::max(max_loss_count, count_largest_summands(std::move(stripe_counts), total_loss_count));
 }
 
 // Calls visitor(range, sources) for each range of current data that lies in one extent of each of its
@@ -106,14 +65,13 @@ void visit_source_extents(const Chunk& chunk, const RangeList& ranges, Visitor v
 // combination of units, because a strided chunk has many ranges in each.
 template <typename Predicate>
 RangeList select_ranges(const Chunk& chunk, const RangeList& candidate_ranges, Predicate predicate) {
-  using UnitList = absl::InlinedVector<std::pair<const Layer*, uint32_t>, 2>;
-  absl::flat_hash_map<UnitList, bool> results;
+  absl::flat_hash_map<SourceUnits, bool> results;
   RangeList unsorted_ranges;
   visit_source_extents(chunk, candidate_ranges, [&](ByteRange range, std::span<const Extent* const> sources) {
-    UnitList units;
+    SourceUnits units;
     for (const Extent* source : sources) units.emplace_back(source->layer, source->unit_index);
     const auto [result, is_new] = results.try_emplace(std::move(units));
-    if (is_new) result->second = predicate(sources);
+    if (is_new) result->second = predicate(result->first);
     if (!result->second) return;
     if (RIDGE_IS_BUG_PLANTED("quadratic-health-check"))
       unsorted_ranges = unite_ranges(unsorted_ranges, {range});
@@ -129,14 +87,14 @@ RangeList select_ranges(const Chunk& chunk, const RangeList& candidate_ranges, P
 struct Survival {
   uint32_t fatal_loss_count = kUnlimited;  // The minimum over all bytes.
   RangeList unreadable_ranges;
+
+  uint32_t get_fault_tolerance() const { return std::max(fatal_loss_count, 1U) - 1; }
 };
 
-template <typename Predicate>
-Survival assess_survival(const Chunk& chunk, const RangeList& ranges, const ClusterMap& map,
-                         Predicate is_usable) {
+Survival assess_survival(const Chunk& chunk, const RangeList& ranges, const ClusterMap& map) {
   Survival survival;
-  survival.unreadable_ranges = select_ranges(chunk, ranges, [&](std::span<const Extent* const> sources) {
-    const uint32_t loss_count = count_fatal_losses(sources, map, is_usable);
+  survival.unreadable_ranges = select_ranges(chunk, ranges, [&](const SourceUnits& sources) {
+    const uint32_t loss_count = count_fatal_losses(sources, map);
     survival.fatal_loss_count = std::min(survival.fatal_loss_count, loss_count);
     return loss_count == 0;
   });
@@ -145,11 +103,65 @@ Survival assess_survival(const Chunk& chunk, const RangeList& ranges, const Clus
 
 }  // namespace
 
+// It is exact for up to two stripes with parity, or for stripes that share no domain, and otherwise a lower
+// bound.
+uint32_t count_fatal_losses(const SourceUnits& sources, const ClusterMap& map) {
+  const auto get_domain_id = [&](const BlobRef& blob) { return map.find_target(blob.target_id)->domain_id; };
+  // Every domain that holds the byte itself must fail.
+  DomainList holder_ids;
+  for (const auto& [layer, unit_index] : sources) {
+    if (layer == nullptr) return kUnlimited;
+    const BlobRef& unit = layer->units[unit_index];
+    if (is_blob_available(unit, map) && std::ranges::count(holder_ids, get_domain_id(unit)) == 0)
+      holder_ids.push_back(get_domain_id(unit));
+  }
+  // Then each stripe with parity must lose units until fewer than k remain.
+  DomainList stripe_domain_ids;  // Once for each stripe.
+  uint32_t max_loss_count = 0;
+  uint32_t total_loss_count = 0;
+  for (const auto& [layer, unit_index] : sources) {
+    if (!layer->parity) continue;
+    DomainList domain_ids;
+    visit_blobs(*layer, [&](const BlobRef& blob) {
+      if (is_blob_available(blob, map) && std::ranges::count(holder_ids, get_domain_id(blob)) == 0)
+        domain_ids.push_back(get_domain_id(blob));
+    });
+    if (domain_ids.size() < layer->units.size()) continue;
+    const auto spare_count = static_cast<uint32_t>(domain_ids.size() - layer->units.size());
+    const uint32_t loss_count = count_largest_summands(count_duplicates(domain_ids), spare_count + 1);
+    std::ranges::copy(domain_ids, std::back_inserter(stripe_domain_ids));
+    max_loss_count = std::max(max_loss_count, loss_count);
+    total_loss_count += loss_count;
+  }
+  return static_cast<uint32_t>(holder_ids.size()) +
+         std::max(max_loss_count,
+                  count_largest_summands(count_duplicates(stripe_domain_ids), total_loss_count));
+}
+
+std::vector<SourceUnits> list_source_units(const Chunk& chunk) {
+  std::vector<SourceUnits> source_lists;
+  select_ranges(chunk, {{0, kChunkSize}}, [&](const SourceUnits& sources) {
+    source_lists.push_back(sources);
+    return false;
+  });
+  return source_lists;
+}
+
+uint32_t get_fault_tolerance(const Chunk& chunk, const ClusterMap& map) {
+  uint32_t fatal_loss_count = 0;
+  for (const ChunkCopy& copy : chunk.copies) {
+    if (copy.generation != chunk.generation) continue;
+    const bool has_parity = !copy.layers.empty() && has_complete_parity(copy);
+    fatal_loss_count += 1 + (has_parity ? copy.layers.front().parity->units.size() : 0);
+  }
+  return std::min(fatal_loss_count - 1, assess_survival(chunk, {{0, kChunkSize}}, map).get_fault_tolerance());
+}
+
 ChunkHealth assess_chunk(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
                          const RangeList& ranges) {
   const auto is_available = [&](const BlobRef& blob) { return is_blob_available(blob, map); };
-  const Survival survival = assess_survival(chunk, ranges, map, is_available);
-  ChunkHealth health{.fault_tolerance = std::max(survival.fatal_loss_count, 1U) - 1};
+  const Survival survival = assess_survival(chunk, ranges, map);
+  ChunkHealth health{.fault_tolerance = survival.get_fault_tolerance()};
   if (!survival.unreadable_ranges.empty()) {
     health.lost_ranges = intersect_ranges(find_lost_ranges(chunk, map), ranges);
     health.unavailable_ranges = subtract_ranges(survival.unreadable_ranges, health.lost_ranges);
@@ -183,13 +195,14 @@ bool is_blob_available(const BlobRef& blob, const ClusterMap& map) {
 
 RangeList find_lost_ranges(const Chunk& chunk, const ClusterMap& map) {
   const auto is_intact = [&](const BlobRef& blob) { return !is_blob_lost(blob, map); };
-  const auto is_readable = [&](const Extent* source) {
-    if (source->layer == nullptr || is_intact(source->layer->units[source->unit_index])) return true;
+  const auto is_readable = [&](const SourceUnit& source) {
+    const auto [layer, unit_index] = source;
+    if (layer == nullptr || is_intact(layer->units[unit_index])) return true;
     size_t intact_count = 0;
-    visit_blobs(*source->layer, [&](const BlobRef& blob) { intact_count += is_intact(blob); });
-    return intact_count >= source->layer->units.size();
+    visit_blobs(*layer, [&](const BlobRef& blob) { intact_count += is_intact(blob); });
+    return intact_count >= layer->units.size();
   };
-  return select_ranges(chunk, {{0, kChunkSize}}, [&](std::span<const Extent* const> sources) {
+  return select_ranges(chunk, {{0, kChunkSize}}, [&](const SourceUnits& sources) {
     return std::ranges::none_of(sources, is_readable);
   });
 }

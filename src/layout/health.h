@@ -24,6 +24,19 @@ struct ChunkHealth {
 ChunkHealth assess_chunk(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
                          const RangeList& ranges = {{0, kChunkSize}});
 
+// Returns ChunkHealth::fault_tolerance, or the nominal one of the chunk's current copies if that is lower.
+uint32_t get_fault_tolerance(const Chunk& chunk, const ClusterMap& map);
+
+// A layer, and the index of a data unit in it. A null layer stands for zeros.
+using SourceUnit = std::pair<const Layer*, uint32_t>;
+// The unit of each copy that holds some bytes.
+using SourceUnits = absl::InlinedVector<SourceUnit, 2>;
+
+// Returns the distinct sources of the chunk's current data. They point into `chunk`.
+std::vector<SourceUnits> list_source_units(const Chunk& chunk);
+// Returns how many more domains must fail to make the bytes with these sources unavailable.
+uint32_t count_fatal_losses(const SourceUnits& sources, const ClusterMap& map);
+
 // Returns the fault tolerance of the in-sync mirrors on healthy servers. A file reports the minimum of this
 // and the fault tolerance of its chunks.
 uint32_t get_nominal_fault_tolerance(const FileLayout& layout);

@@ -31,8 +31,7 @@ uint64_t get_max_hidden_bytes(const ChunkCopy& copy, const ClusterMap& map) {
   const TargetInfo* target = map.find_target(units.front().target_id);
   if (target != nullptr && is_target_nearly_full(*target)) {
     // The file must not count as unprotected for a fold that does not fit.
-    const bool does_fold_fit =
-        visible_bytes / units.size() <= target->available_bytes + target->resync_reserve_bytes / 2;
+    const bool does_fold_fit = has_space_for_unit(*target, visible_bytes / units.size());
     return does_fold_fit ? visible_bytes / kNearlyFullHiddenDivisor : UINT64_MAX;
   }
   if (target != nullptr && target->available_bytes < target->capacity_bytes / 100 * 40)
@@ -83,6 +82,10 @@ size_t count_encodable_layers(const ChunkCopy& copy, Geometry geometry) {
 
 bool is_target_nearly_full(const TargetInfo& target) {
   return target.available_bytes < target.capacity_bytes / 10;
+}
+
+bool has_space_for_unit(const TargetInfo& target, uint64_t unit_size) {
+  return target.capacity_bytes == 0 || unit_size <= target.available_bytes + target.resync_reserve_bytes / 2;
 }
 
 bool has_reclaimable_bytes(const Chunk& chunk) {

@@ -19,6 +19,9 @@ size_t count_encodable_layers(const ChunkCopy& copy, Geometry geometry);
 // True if the target is so full that its copies are folded even for a few overwritten bytes.
 bool is_target_nearly_full(const TargetInfo& target);
 
+// True if the map shows that resync can store `unit_size` bytes on the target.
+bool has_space_for_unit(const TargetInfo& target, uint64_t unit_size);
+
 // True if a current copy would be folded on a nearly full target.
 bool has_reclaimable_bytes(const Chunk& chunk);
 

@@ -170,6 +170,15 @@ std::optional<std::vector<const TargetInfo*>> ChunkPlacement::match_targets(
   return Matcher(*this, slots, candidates).match_all();
 }
 
+ChunkPlacement make_generation_placement(Chunk chunk, const ResyncPlan& plan, const ClusterMap& map,
+                                         Generation generation) {
+  for (auto* copies : {&chunk.copies, &chunk.retained_copies, &chunk.candidate_copies}) {
+    for (ChunkCopy& copy : *copies)
+      std::erase_if(copy.layers, [&](const Layer& layer) { return layer.generation != generation; });
+  }
+  return {chunk, plan, map};
+}
+
 std::vector<BlobId> find_misplaced_blobs(const Chunk& chunk, const ResyncPlan& plan, const ClusterMap& map) {
   // Only units of one generation in one domain can conflict, and usually there are no two.
   struct Unit {

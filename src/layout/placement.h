@@ -60,6 +60,11 @@ class ChunkPlacement {
   bool requires_unused_domains_ = false;
 };
 
+// Returns the placement of one generation's layers. Only those depend on each other, and all layers together
+// may use every domain.
+ChunkPlacement make_generation_placement(Chunk chunk, const ResyncPlan& plan, const ClusterMap& map,
+                                         Generation generation);
+
 // Returns the blobs of the chunk's current copies that must move to satisfy the rule.
 std::vector<BlobId> find_misplaced_blobs(const Chunk& chunk, const ResyncPlan& plan, const ClusterMap& map);
 

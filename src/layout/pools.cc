@@ -55,6 +55,12 @@ uint32_t count_usable_domains(const ClusterMap& map, PoolId pool_id) {
   return static_cast<uint32_t>(domain_ids.size());
 }
 
+uint64_t get_index_reservation(const ClusterMap& map, PoolId pool_id, uint64_t blob_count) {
+  const PoolInfo* pool = find_pool(map, pool_id);
+  // The bound keeps the sum for one chunk within ChunkFlags::deferred_bytes.
+  return pool == nullptr ? 0 : blob_count * std::min(pool->min_blob_bytes, kChunkSize);
+}
+
 MirrorPools list_mirror_pools(const FileLayout& layout) {
   MirrorPools pools;
   for (const Mirror& mirror : layout.mirrors) {

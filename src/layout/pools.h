@@ -25,6 +25,10 @@ Result<PoolId> resolve_pool_name(const ClusterMap& map, std::string_view name);
 // Counts the domains with a usable target of the pool.
 uint32_t count_usable_domains(const ClusterMap& map, PoolId pool_id);
 
+// Returns the space that a reservation in the pool needs for the index entries of `blob_count` blobs. They
+// count as this or as their bytes, whichever is more.
+uint64_t get_index_reservation(const ClusterMap& map, PoolId pool_id, uint64_t blob_count);
+
 struct MirrorPool {
   MirrorId mirror_id{};
   PoolId pool_id{};

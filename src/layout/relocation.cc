@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "layout/domain_assignment.h"
 #include "layout/health.h"
 #include "layout/placement.h"
 
@@ -124,7 +125,7 @@ ResyncPlan plan_relocation(const FileLayout& layout, const Chunk& chunk, const C
     ResyncPlan plan = plan_moves(chunk, map, displacement, true);
     if (plan.empty() && !displacement.destination.group_id)
       plan = plan_moves(chunk, map, displacement, false);
-    if (!plan.empty()) return plan;
+    if (!plan.empty() && !lowers_fault_tolerance(layout, chunk, plan, map)) return plan;
   }
   return {};
 }

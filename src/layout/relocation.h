@@ -15,7 +15,8 @@ inline constexpr size_t kMaxGroupedUnitCount = 24;
 bool has_displaced_blobs(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map);
 
 // Returns a plan that moves some displaced blobs to where they belong, or an empty one if no target accepts
-// any. Only a return to its pool may put a blob into a failure domain that its generation uses.
+// any. Only a return to its pool may put a blob into a failure domain that its generation uses, and no move
+// lowers the fault tolerance.
 ResyncPlan plan_relocation(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map);
 
 }  // namespace ridge

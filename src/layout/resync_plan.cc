@@ -1,9 +1,12 @@
 #include "layout/resync_plan.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
 #include "layout/copy_plan.h"
+#include "layout/domain_assignment.h"
 #include "layout/health.h"
 #include "layout/placement.h"
 #include "layout/pools.h"
@@ -89,6 +92,38 @@ void plan_all_replacements(const Chunk& chunk, const ClusterMap& map, const Resy
 void plan_moves_of_misplaced_blobs(const Chunk& chunk, const ClusterMap& map, ResyncPlan& plan) {
   for (const BlobId blob_id : find_misplaced_blobs(chunk, plan, map))
     plan.replaced_blob_ids.push_back(blob_id);
+}
+
+// The reason to replace a blob, most urgent first.
+enum class ReplacementRank : uint8_t {
+  kLostInWritableDomain,  // No other blob may take that domain while this one stays lost.
+  kLost,
+  kMayReturn,  // Only the failure delay has failed its target.
+  kIntact,
+};
+
+ReplacementRank get_replacement_rank(const BlobRef& blob, const ClusterMap& map) {
+  const TargetInfo* target = map.find_target(blob.target_id);
+  if (target == nullptr || !is_blob_lost(blob, map)) return ReplacementRank::kIntact;
+  const bool is_domain_writable = std::ranges::any_of(map.targets, [&](const TargetInfo& other) {
+    return other.domain_id == target->domain_id && is_target_writable(other);
+  });
+  if (is_domain_writable) return ReplacementRank::kLostInWritableDomain;
+  return blob.is_missing || target->is_declared_lost ? ReplacementRank::kLost : ReplacementRank::kMayReturn;
+}
+
+// A worker replaces blobs in the plan's order, so the first ones get the free domains if those are too few. A
+// replacement deletes the old blob, which gains nothing if that is intact or its server returns.
+void sort_replacements(const Chunk& chunk, const ClusterMap& map, ResyncPlan& plan) {
+  if (plan.replaced_blob_ids.size() < 2) return;
+  absl::flat_hash_map<std::pair<TargetId, bool>, ReplacementRank> target_ranks;
+  absl::flat_hash_map<BlobId, ReplacementRank> ranks;
+  visit_blobs(chunk, [&](const BlobRef& blob) {
+    const auto [entry, is_new] = target_ranks.try_emplace(std::pair(blob.target_id, blob.is_missing));
+    if (is_new) entry->second = get_replacement_rank(blob, map);
+    ranks[blob.blob_id] = entry->second;
+  });
+  std::ranges::stable_sort(plan.replaced_blob_ids, {}, [&](BlobId blob_id) { return ranks.at(blob_id); });
 }
 
 // Returns one target that satisfies `predicate` for each of up to `limit` domains.
@@ -217,22 +252,24 @@ bool needs_resync(const FileLayout& layout, const Chunk& chunk, const ClusterMap
          !find_misplaced_blobs(chunk, {}, map).empty();
 }
 
-// Returns the disk space that resync will add to `mirror`, with the padding of a fold and the overhead of
-// each blob.
+// Returns the disk space that resync will add to `mirror`, with the padding of a fold and the overhead and
+// the index entry of each blob.
 uint64_t count_deferred_bytes(const FileLayout& layout, const Chunk& chunk, const Mirror& mirror,
-                              uint64_t folded_bytes) {
+                              uint64_t folded_bytes, const ClusterMap& map) {
   const uint64_t byte_count = get_mirror_bytes(mirror, folded_bytes);
   if (is_current_in_chunk(chunk, mirror)) {
     return byte_count -
            std::min(byte_count, get_mirror_bytes(mirror, count_bytes(get_current_copy(chunk).data_ranges)));
   }
-  return byte_count +
-         kBlobOverheadBytes * (mirror.kind == MirrorKind::kParity
-                                   ? mirror.geometry.parity_unit_count
-                                   : get_unit_count(folded_bytes, get_mirror_geometry(layout, mirror.id)));
+  const uint64_t blob_count = mirror.kind == MirrorKind::kParity
+                                  ? mirror.geometry.parity_unit_count
+                                  : get_unit_count(folded_bytes, get_mirror_geometry(layout, mirror.id));
+  return std::max(byte_count + kBlobOverheadBytes * blob_count,
+                  get_index_reservation(map, get_mirror_pool(layout, mirror), blob_count));
 }
 
-void derive_deferred_space(const FileLayout& layout, const Chunk& chunk, ChunkFlags& flags) {
+void derive_deferred_space(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
+                           ChunkFlags& flags) {
   const ChunkCopy& copy = get_current_copy(chunk);
   if (flags.is_lost || !flags.needs_resync || copy.data_ranges.empty()) return;
   const uint64_t folded_bytes = count_bytes(get_folded_ranges(copy));
@@ -241,7 +278,7 @@ void derive_deferred_space(const FileLayout& layout, const Chunk& chunk, ChunkFl
     PoolDemand demand{pool_id};
     for (const Mirror& mirror : layout.mirrors) {
       if (!is_mirror_nosync(layout, mirror) && get_mirror_pool(layout, mirror) == pool_id)
-        demand.byte_count += count_deferred_bytes(layout, chunk, mirror, folded_bytes);
+        demand.byte_count += count_deferred_bytes(layout, chunk, mirror, folded_bytes, map);
     }
     if (demand.byte_count == 0) continue;
     demand.domain_count = pool_ids.size() == 1
@@ -255,16 +292,18 @@ void derive_deferred_space(const FileLayout& layout, const Chunk& chunk, ChunkFl
   }
 }
 
-// Confines `plan` to the destination of `scope`, unless it has other work than that move.
-void confine_move(const Chunk& chunk, const ResyncScope& scope, ResyncPlan& plan) {
-  const bool has_other_work = !plan.copies.empty() || has_blob(chunk, [&](const BlobRef& blob) {
-    return std::ranges::count(plan.replaced_blob_ids, blob.blob_id) > 0 &&
-           std::ranges::count(scope.evacuated_target_ids, blob.target_id) == 0;
-  });
-  if (has_other_work) return;
-  plan.destination = scope.destination;
+// A move leaves all other work to the resync queue, because its few destinations do not suit that work. It
+// rebuilds no blob of a target that is down.
+ResyncPlan plan_evacuation(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
+                           const ResyncScope& scope) {
   // One blob may take the domain that another leaves.
-  plan.is_atomic = scope.evacuated_target_ids.size() > 1;
+  ResyncPlan plan{.is_atomic = scope.evacuated_target_ids.size() > 1, .destination = scope.destination};
+  for (const SizedBlob& sized : list_blobs(chunk)) {
+    if (std::ranges::count(scope.evacuated_target_ids, sized.blob.target_id) == 0) continue;
+    if (!is_blob_available(sized.blob, map)) return {};
+    plan.replaced_blob_ids.push_back(sized.blob.blob_id);
+  }
+  return lowers_fault_tolerance(layout, chunk, plan, map) ? ResyncPlan() : plan;
 }
 
 // True if some bytes would be lost with one more failure domain. Blobs on targets that are down still count.
@@ -309,11 +348,13 @@ bool is_mirror_in_scope(const FileLayout& layout, const Mirror& mirror, const Re
 
 ResyncPlan plan_resync(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
                        const ResyncScope& scope) {
+  if (scope.destination) return plan_evacuation(layout, chunk, map, scope);
   const bool is_degraded = has_lost_current_blob(chunk, map);
   const bool is_readable = !is_degraded || find_lost_ranges(chunk, map).empty();
   ResyncPlan plan = is_readable ? plan_copies(layout, chunk, map, scope) : ResyncPlan();
   const auto plan_blobs = [&] {
     plan_all_replacements(chunk, map, scope, plan);
+    sort_replacements(chunk, map, plan);
     if (is_readable && !scope.is_repair_only) plan_moves_of_misplaced_blobs(chunk, map, plan);
   };
   plan_blobs();
@@ -324,17 +365,21 @@ ResyncPlan plan_resync(const FileLayout& layout, const Chunk& chunk, const Clust
       plan_blobs();
     }
   }
-  // A rebalance skips a blob that cannot move.
-  if (is_readable && scope.evacuated_target_ids.empty() && is_plan_blocked(layout, chunk, map, plan)) {
-    plan = plan_copies(layout, chunk, map, scope, true);
-    plan_rearrangement(layout, chunk, plan);
-    plan_blobs();
+  // An evacuation skips a blob that cannot move.
+  if (is_readable && scope.evacuated_target_ids.empty()) {
+    const bool is_blocked = is_plan_blocked(layout, chunk, map, plan);
+    if (is_blocked || (!is_degraded && !plan.replaced_blob_ids.empty() &&
+                       lowers_fault_tolerance(layout, chunk, plan, map))) {
+      ResyncPlan move_plan = std::exchange(plan, plan_copies(layout, chunk, map, scope, true));
+      plan_rearrangement(layout, chunk, plan);
+      plan_blobs();
+      if (!is_blocked && lowers_fault_tolerance(layout, chunk, plan, map)) plan = std::move(move_plan);
+    }
   }
   if (plan.empty() && is_readable && !scope.is_repair_only && !scope.should_fold &&
       scope.only_mirror_ids.empty()) {
     plan = {.replaced_blob_ids = find_colocated_blobs(layout, chunk, map), .requires_unused_domains = true};
   }
-  if (scope.destination && !is_degraded) confine_move(chunk, scope, plan);
   if (scope.should_relocate && plan.empty() && !is_degraded) return plan_relocation(layout, chunk, map);
   return plan;
 }
@@ -354,7 +399,7 @@ ChunkFlags derive_chunk_flags(const FileLayout& layout, const Chunk& chunk, cons
   plan_all_replacements(chunk, map, {}, repair_plan);
   flags.needs_repair = flags.is_degraded || !repair_plan.empty();
   flags.is_exposed = flags.needs_work() && is_exposed(layout, chunk, flags, map);
-  derive_deferred_space(layout, chunk, flags);
+  derive_deferred_space(layout, chunk, map, flags);
   flags.hole_block_count =
       kChunkSize / kAllocationBlockSize - count_allocated_blocks(get_current_copy(chunk));
   if (!chunk.candidate_copies.empty()) {

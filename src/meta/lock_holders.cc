@@ -41,8 +41,8 @@ Status LockHolders::renew_fence(Transaction& transaction, const SessionFence& fe
   RIDGE_TRY(check_fence(fence));
   SessionTable::Session* session = shard_.get_sessions().find_active(fence.session_id);
   if (session != nullptr && fence.session_id == caller_session_id) {
-    session->last_contact_time = get_time();
-    // The reply waits until the transaction that has resumed the session is committed.
+    SessionTable::record_contact(transaction, *session);
+    // The reply waits for the commit that has resumed the session or discarded its stored silence.
     transaction.get(make_key(KeyPrefix::kActiveSession, fence.session_id));
     return {};
   }

@@ -26,6 +26,9 @@ constexpr Duration kMinScanStepTime = 10us;
 constexpr Duration kMaxScanStepTime = 50ms;
 // While clients are active, scans get one part in this many of the thread's time.
 constexpr int kScanTimeDivisor = 3;
+// This applies instead if the requests that wait after a step need a quarter of its time. A step's writes
+// also cost each replica their application and compaction (journal/690-where-the-time-goes.md).
+constexpr int kBusyScanTimeDivisor = 16;
 constexpr Duration kActivityTimeout = 2s;
 constexpr Duration kCountingPeriod = 100ms;
 // Clients are unequal if one sends this many times the requests of another.
@@ -222,9 +225,11 @@ Task<> RequestScheduler::run_scan_step() {
   if (now >= last_request_time_ + kActivityTimeout && requests_.find_front() == nullptr) co_return;
   if (RIDGE_IS_BUG_PLANTED("scans-never-pause")) co_return;
   const TimePoint start_time = scan_step_start_time_.value_or(now);
+  const Duration step_time = std::clamp(now - start_time, kMinScanStepTime, kMaxScanStepTime);
+  const bool is_busy = 4 * queued_time_ >= step_time && !RIDGE_IS_BUG_PLANTED("scans-ignore-backlog");
   // Scans may make up for the last slice, or else one short step would alternate with one long slice.
   scan_resume_time_ = std::max(scan_resume_time_, start_time - last_slice_time_) +
-                      kScanTimeDivisor * std::clamp(now - start_time, kMinScanStepTime, kMaxScanStepTime);
+                      (is_busy ? kBusyScanTimeDivisor : kScanTimeDivisor) * step_time;
 }
 
 }  // namespace ridge

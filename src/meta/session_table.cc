@@ -24,6 +24,12 @@ struct MinimumIssueTimeRecord {
   uint64_t issue_time_s = 0;
 };
 
+struct ActiveSessionRecord {
+  Duration silence{};  // The leaders' run time since the last contact, or less.
+};
+
+std::string make_active_key(SessionId session_id) { return make_key(KeyPrefix::kActiveSession, session_id); }
+
 std::string make_session_key(SessionId session_id) { return make_key(KeyPrefix::kSession, session_id); }
 
 uint64_t get_result_size(const Result<std::string>& result) {
@@ -59,8 +65,12 @@ SessionTable::SessionTable(Leadership& leadership, const ShardOptions& options)
   {
     const BackgroundTransaction transaction(leadership_);
     for (const SessionId session_id : list_active_sessions(*transaction)) {
-      insert_session(session_id,
-                     load_record<SessionRecord>(*transaction, make_session_key(session_id)).value());
+      Session& session = insert_session(
+          session_id, load_record<SessionRecord>(*transaction, make_session_key(session_id)).value());
+      const Duration silence =
+          load_record<ActiveSessionRecord>(*transaction, make_active_key(session_id))->silence;
+      session.is_silence_stored = silence > Duration{};
+      if (!RIDGE_IS_BUG_PLANTED("failover-restarts-session-timeout")) session.last_contact_time -= silence;
     }
     replay_journal(*transaction);
     minimum_issue_time_s_ =
@@ -165,14 +175,33 @@ Result<SessionTable::Session*> SessionTable::activate(Transaction& transaction, 
       record.incarnation = std::max(record.incarnation + 1, get_wall_time_s());
       session = &insert_session(session_id, std::move(record));
       write_record(transaction, *session);
-      transaction.put(make_key(KeyPrefix::kActiveSession, session_id), {});
+      transaction.put(make_active_key(session_id), {});
     }
   }
   if (session == nullptr || session->key_id != caller.key_id) {
     return make_error(ErrorCode::kPermissionDenied, "session {} belongs to another key", session_id);
   }
-  session->last_contact_time = get_time();
+  record_contact(transaction, *session);
   return session;
+}
+
+void SessionTable::record_contact(Transaction& transaction, Session& session) {
+  session.last_contact_time = get_time();
+  if (std::exchange(session.is_silence_stored, false) &&
+      !RIDGE_IS_BUG_PLANTED("contact-keeps-stored-silence"))
+    transaction.put(make_active_key(session.id), {});
+}
+
+void SessionTable::record_contact(Session& session) {
+  if (session.is_silence_stored) return record_contact(*BackgroundTransaction(leadership_), session);
+  session.last_contact_time = get_time();
+}
+
+void SessionTable::store_silence(Session& session, TimePoint now) {
+  RIDGE_RECORD_BRANCH("session silence stored");
+  session.is_silence_stored = true;
+  const BackgroundTransaction transaction(leadership_);
+  transaction->put(make_active_key(session.id), encode(ActiveSessionRecord{now - session.last_contact_time}));
 }
 
 void SessionTable::mark_as_keeping_files_open(Transaction& transaction, Session& session) {
@@ -263,7 +292,7 @@ void SessionTable::end_session(Transaction& transaction, Session& session) {
   const SessionId session_id = session.id;
   session.keeps_files_open = false;
   write_record(transaction, session);
-  transaction.erase(make_key(KeyPrefix::kActiveSession, session_id));
+  transaction.erase(make_active_key(session_id));
   sessions_.erase(session_id);
   last_ended_session_id_ = session_id;
   for (const auto& hook : end_hooks_) hook(transaction, session_id);
@@ -292,22 +321,29 @@ void SessionTable::flush_deferred_writes(Transaction& transaction) {
 }
 
 Task<> SessionTable::expire_sessions() {
+  const Duration min_stored_silence = options_.session_timeout / 5;
   while (true) {
     while (sessions_.empty()) co_await session_added_.wait();
     const TimePoint check_time = get_time() + options_.session_timeout / 10;
     co_await sleep_until(check_time);
-    std::vector<SessionId> expired_ids;
+    std::vector<SessionId> silent_ids;
     const TimePoint now = get_time();
     for (auto& [session_id, session] : sessions_) {
       // While this thread was paused or blocked on its disk, it could not receive keep-alives.
       session.last_contact_time = std::min(now, session.last_contact_time + (now - check_time));
-      if (now - session.last_contact_time >= options_.session_timeout) expired_ids.push_back(session_id);
+      if (now - session.last_contact_time >= min_stored_silence) silent_ids.push_back(session_id);
     }
-    std::ranges::sort(expired_ids);
-    for (const SessionId session_id : expired_ids) {
+    std::ranges::sort(silent_ids);
+    for (const SessionId session_id : silent_ids) {
+      Session& session = sessions_.at(session_id);
+      if (now - session.last_contact_time < options_.session_timeout) {
+        // Idle clients let their sessions expire, and nobody waits for that.
+        if (has_open_files_(session_id)) store_silence(session, now);
+        continue;
+      }
       const BackgroundTransaction transaction(leadership_);
       RIDGE_RECORD_BRANCH("session expired");
-      end_session(*transaction, sessions_.at(session_id));
+      end_session(*transaction, session);
     }
   }
 }

@@ -21,6 +21,7 @@ namespace ridge {
 // A session is active from its first mutation until it is closed or silent for too long. It then loses its
 // resources but keeps its record, so its next request resumes it. The record is purged after the retention
 // time, and from then on the shard refuses every request that was issued no later than the record's newest.
+// The silence of a session with open files is stored, so that failovers do not restart its timeout.
 //
 // The results of one log entry are written as one value, into a ring of journal slots. The records of the
 // sessions are only written when the ring wraps around.
@@ -36,7 +37,8 @@ class SessionTable {
     absl::btree_map<uint64_t, Result<std::string>> results;  // By sequence number.
 
     // Not stored.
-    TimePoint last_contact_time;
+    TimePoint last_contact_time;  // Set it with record_contact().
+    bool is_silence_stored = false;
     uint64_t result_bytes = 0;  // An upper bound of the encoded size of `results`.
     InodeId next_inode_id{};    // A multiple of kInodeRunLength if the session needs a new run.
     bool is_changed = false;    // It differs from its record.
@@ -54,6 +56,9 @@ class SessionTable {
   Session* find_active(SessionId session_id);
   // Returns kPermissionDenied if the session belongs to another key.
   Result<Session*> activate(Transaction& transaction, const Caller& caller, SessionId session_id);
+  // Restarts the timeout. A reply that promises this must read the session's kActiveSession key.
+  static void record_contact(Transaction& transaction, Session& session);
+  void record_contact(Session& session);  // Outside a transaction.
   // Tells later leaders that they need the session's keep-alives before they delete an unlinked file.
   void mark_as_keeping_files_open(Transaction& transaction, Session& session);
   std::vector<SessionId> list_sessions_keeping_files_open() const;
@@ -71,6 +76,9 @@ class SessionTable {
   Status close(Transaction& transaction, const Caller& caller, const RequestHeader& header);
   void add_end_hook(std::function<void(Transaction&, SessionId)> hook) {
     end_hooks_.push_back(std::move(hook));
+  }
+  void set_open_file_predicate(std::function<bool(SessionId)> predicate) {
+    has_open_files_ = std::move(predicate);
   }
   // The result of `transaction` is revealed only once the earlier ends of sessions are committed.
   void wait_for_session_ends(Transaction& transaction) const;
@@ -110,6 +118,7 @@ class SessionTable {
   void replay_journal(Transaction& transaction);
   void mark_changed(Session& session);
   void end_session(Transaction& transaction, Session& session);
+  void store_silence(Session& session, TimePoint now);
   Task<> expire_sessions();
   Task<> purge_records();
   // Returns the key to continue at, or nullopt at the end.
@@ -125,6 +134,7 @@ class SessionTable {
   uint64_t minimum_issue_time_s_ = 0;
   SessionId last_ended_session_id_{};
   std::vector<std::function<void(Transaction&, SessionId)>> end_hooks_;
+  std::function<bool(SessionId)> has_open_files_;
   Condition session_added_;
   TaskGroup tasks_;
 };

@@ -4,6 +4,8 @@
 #include <set>
 
 #include "backup/restore.h"
+#include "base/simulation_hooks.h"
+#include "cluster/leader_locator.h"
 #include "cluster/map_changes.h"
 #include "cluster/relay_service.h"
 #include "meta/shard_host.h"
@@ -13,6 +15,7 @@
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
 #include "node/version_follower.h"
+#include "protocol/meta_probe_messages.h"
 #include "raft/incarnation.h"
 #include "root/service.h"
 #include "runtime/task_group.h"
@@ -81,6 +84,7 @@ class MetaThread {
     RpcService node_service(server_, kNodeRoute);
     node_service.add_handler<FindLeaderRequest>(this, &MetaThread::find_leader);
     node_service.add_handler<GetReplicaStatusRequest>(this, &MetaThread::get_replica_status);
+    node_service.add_handler<ProbeMetaThreadRequest>(this, &MetaThread::answer_probe);
     node_service.add_handler<OverrideReplicaRequest>(this, &MetaThread::override_replica);
     add_relay_handlers(node_service, server_, connection_);
 
@@ -125,8 +129,8 @@ class MetaThread {
       complete_restore(leadership, thread_.identity_.format);
       if (shard_id_ == kRootShard) {
         probe_client_.emplace(derive_server_key(options.node), options.node.transport);
-        service_ = create_root_service(leadership, thread_.server_, *probe_client_, thread_.identity_.format,
-                                       thread_.identity_.cluster_id, options.root);
+        service_ = create_root_service(leadership, thread_.server_, *probe_client_, thread_.address_,
+                                       thread_.identity_.format, thread_.identity_.cluster_id, options.root);
       } else {
         co_await thread_.connected_.wait();
         co_await thread_.shard_host_->finish_restore(leadership, service_);
@@ -143,10 +147,19 @@ class MetaThread {
     TaskGroup tasks_;
   };
 
-  // Adds this node to the configured addresses, because its own root replica knows the leader.
+  // The configured nodes may be dead, so it adds this node, which the root group probes. No probe arrives
+  // after a change of this node's address, so it also adds the voters of this thread's groups. Thread 0
+  // registers the new address and may have no replica, so it asks the other threads.
   NodeOptions get_connection_options() const {
     NodeOptions options = options_.node;
-    options.meta_addresses.push_back(options.address);
+    std::vector<Address>& addresses = options.meta_addresses;
+    addresses.push_back(options.address);
+    if (RIDGE_IS_BUG_PLANTED("restart-ignores-stored-voters")) return options;
+    for (uint32_t index = 1; thread_index_ == 0 && index < identity_.thread_count; ++index)
+      addresses.push_back(get_thread_address(options.address, index));
+    for (const GroupStatus& group : replica_host_->get_status()) {
+      for (const GroupMember& voter : group.voters) add_unique_address(addresses, voter.address);
+    }
     return options;
   }
 
@@ -200,10 +213,14 @@ class MetaThread {
     FindLeaderReply reply{.is_leader = leader && served_shards_.contains(shard_id),
                           .is_log_stalled = replica_host_->is_log_stalled()};
     if (reply.is_leader) return reply;
-    if (leader)
+    if (leader) {
       reply.candidates = {leader->address};
-    else if (connection_ && to_integer(shard_id) < connection_->get_map()->shards.size())
+      return reply;
+    }
+    if (connection_ && to_integer(shard_id) < connection_->get_map()->shards.size())
       reply.candidates = get_replica_addresses(*connection_->get_map(), shard_id);
+    if (shard_id == kRootShard && last_prober_address_)
+      add_unique_address(reply.candidates, *last_prober_address_);
     return reply;
   }
 
@@ -230,6 +247,15 @@ class MetaThread {
         .name = options_.node.name,
         .thread_count = identity_.thread_count,
         .disk_state = disk_monitor_ ? disk_monitor_->get_state() : MetaDiskState::kNormal};
+  }
+
+  Task<Result<GetReplicaStatusReply>> answer_probe(const Identity& caller, ProbeMetaThreadRequest request) {
+    if (last_prober_address_ != request.root_leader_address &&
+        !RIDGE_IS_BUG_PLANTED("probe-omits-root-leader")) {
+      last_prober_address_ = std::move(request.root_leader_address);
+      notify_leader_waiters(kRootShard);
+    }
+    return get_replica_status(caller, {});
   }
 
   // Succeeds once the root group has confirmed that the key of `caller` is not revoked.
@@ -270,6 +296,7 @@ class MetaThread {
   std::optional<ShardHost> shard_host_;
   Event connected_;
   std::set<ShardId> served_shards_;
+  std::optional<Address> last_prober_address_;  // Only a candidate: it may no longer lead the root group.
   std::map<ShardId, Condition> leader_changes_;
   std::unique_ptr<ReplicaHost> replica_host_;
 };

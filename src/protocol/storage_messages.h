@@ -192,6 +192,7 @@ struct TargetStatus {
   uint64_t resync_reserve_bytes = 0;  // See TargetInfo.
   // The first kMaxUnrecordedBlobCount damaged blobs, while the list on the disk is out of date.
   std::vector<BlobId> unrecorded_blob_ids;
+  uint64_t min_blob_bytes = 0;  // See TargetInfo.
 };
 
 }  // namespace ridge

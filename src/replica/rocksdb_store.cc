@@ -33,11 +33,11 @@ namespace {
 
 constexpr size_t kMaxFullBufferCount = 3;
 // Ingestion waits for compaction beyond this, which stalls the writes once the buffers are full.
-constexpr int kMaxLevelZeroFileCount = 24;
+constexpr int kMaxLevelZeroFileCount = 48;
 // During a burst, compaction starts at more files than otherwise. It then takes the burst's CPU time later,
 // and rewrites the next level less often.
 constexpr int kIdleCompactionFileCount = 4;
-constexpr int kBurstCompactionFileCount = 12;
+constexpr int kBurstCompactionFileCount = 24;
 constexpr Duration kRateSampleInterval = 500ms;
 constexpr uint64_t kMinBurstBytesPerSample = kMiB;
 // A seek that takes longer has probably passed many tombstones.

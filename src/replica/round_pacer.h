@@ -16,8 +16,12 @@ namespace ridge {
 // (journal/510-batching-on-busy-hosts.md).
 class RoundPacer {
  public:
-  // Bounds the interval for each transaction that waits for a round, so that a lone caller waits little.
+  // Bounds the interval for each transaction that waits for a round.
   static constexpr Duration kMaxIntervalPerTransaction = 4ms;
+  // Rounds are spaced only for kPacingTime after this many transactions have waited at once. Fewer callers
+  // would all wait for a round that nobody else joins (journal/681-lone-calls-on-busy-hosts.md).
+  static constexpr int kMinTransactionCount = 12;
+  static constexpr Duration kPacingTime = 1s;
 
   // A null `get_interval` means zero.
   explicit RoundPacer(std::function<Duration()> get_interval) : get_interval_(std::move(get_interval)) {}
@@ -42,11 +46,13 @@ class RoundPacer {
   // `count_transactions` returns how many wait for their commit or confirmation, in all groups.
   void end_pass(absl::FunctionRef<int()> count_transactions) {
     if (!std::exchange(has_started_round_, false) || !get_interval_) return;
-    Duration interval = get_interval_();
-    if (interval > kMaxIntervalPerTransaction)
-      interval = std::min(interval, kMaxIntervalPerTransaction * std::max(count_transactions(), 1));
-    last_round_time_ = get_time();
-    next_round_time_ = last_round_time_ + interval;
+    next_round_time_ = last_round_time_ = get_time();
+    const Duration interval = get_interval_();
+    if (interval == 0s) return;
+    const int transaction_count = std::max(count_transactions(), 1);
+    if (transaction_count >= kMinTransactionCount) pacing_end_time_ = last_round_time_ + kPacingTime;
+    if (last_round_time_ < pacing_end_time_)
+      next_round_time_ += std::min(interval, kMaxIntervalPerTransaction * transaction_count);
   }
 
  private:
@@ -54,6 +60,7 @@ class RoundPacer {
   absl::btree_set<ShardId> delayed_shard_ids_;
   TimePoint last_round_time_;
   TimePoint next_round_time_ = TimePoint::min();
+  TimePoint pacing_end_time_ = TimePoint::min();
   bool may_start_round_ = true;
   bool has_started_round_ = false;  // In the present pass.
 };

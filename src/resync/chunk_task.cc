@@ -23,6 +23,9 @@ ChunkTask::ChunkTask(ClusterConnection& connection, TargetMonitor& monitor, Blob
                         .patch = request.plan.patch}} {}
 
 Task<ResyncChunkReply> ChunkTask::run() {
+  assignment_ =
+      assign_domains(chunk_, request_.plan, *map_, request_.mirror_pools, request_.excluded_target_ids)
+          .value_or(DomainAssignment());
   co_await replace_blobs();
   co_await write_copies();
   reply_.result.missing_blob_ids = reader_.get_missing_blob_ids();
@@ -78,16 +81,10 @@ void ChunkTask::abandon_copy(const CopyResult& result) {
 }
 
 // A new unit prefers a domain that its placement does not use, which adds up the tolerances of the mirrors.
-// Only layers of one generation depend on each other, and all layers together may use every domain.
 ChunkPlacement& ChunkTask::get_placement(Generation generation) {
   const auto [entry, is_new] = placements_.try_emplace(generation);
-  if (!is_new) return entry->second;
-  Chunk chunk = chunk_;
-  for (auto* copies : {&chunk.copies, &chunk.retained_copies, &chunk.candidate_copies}) {
-    for (ChunkCopy& copy : *copies)
-      std::erase_if(copy.layers, [&](const Layer& layer) { return layer.generation != generation; });
-  }
-  return entry->second = ChunkPlacement(chunk, request_.plan, *map_);
+  if (is_new) entry->second = make_generation_placement(chunk_, request_.plan, *map_, generation);
+  return entry->second;
 }
 
 Status ChunkTask::check_placement(const CopyResult& result) {
@@ -254,6 +251,7 @@ Task<> ChunkTask::write_copy(CopyJob job, ByteChain contents) {
         ErrorCode::kCorrupt, "the contents do not match the unit checksums of mirror {}", result.mirror_id));
   }
   units.erase(units.begin(), units.begin() + static_cast<ptrdiff_t>(get_first_new_unit(result)));
+  for (PendingUnit& unit : units) unit.assigned_domain_id = assignment_.take_domain(unit.slot);
   StoreOptions options = make_store_options();
   options.allows_weak_placement = job.allows_weak_placement;
   const Status status = co_await blob_writer_.store_units(
@@ -265,6 +263,11 @@ Task<> ChunkTask::write_copy(CopyJob job, ByteChain contents) {
 
 Task<Result<ByteChain>> ChunkTask::rebuild_unit(const Layer& layer, size_t unit_index) {
   const bool is_parity = unit_index >= layer.units.size();
+  if (is_parity && request_.plan.destination) {
+    // A move reads one unit instead of the stripe. A drain does not, because its one source is the limit.
+    if (Result<Bytes> unit = co_await reader_.read_whole_unit(layer, unit_index))
+      co_return ByteChain(std::move(*unit));
+  }
   if (is_parity) {
     // This can use the other parity units in place of busy data units.
     if (Result<Bytes> unit = co_await reader_.rebuild_from_stripe(layer, unit_index))
@@ -292,6 +295,7 @@ Task<Status> ChunkTask::replace_blob(BlobId blob_id) {
   PendingUnit unit{.slot = make_unit_slot(mirror_id, *layer, unit_index),
                    .unit_set_id = unit_index < layer->units.size() ? 0 : get_unit_set_id(*layer),
                    .blob = &new_blob};
+  unit.assigned_domain_id = assignment_.take_domain(unit.slot);
   RIDGE_CO_TRY(
       blob_writer_.check_placement({&unit.slot, 1}, get_placement(layer->generation), make_store_options()));
   Result<ByteChain> data = Error{};

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "layout/domain_assignment.h"
 #include "protocol/resync_messages.h"
 #include "transfer/blob_writer.h"
 #include "transfer/source_reader.h"
@@ -48,6 +49,7 @@ class ChunkTask : private BlobIdSource {
   SourceReader reader_;
   BlobWriter& blob_writer_;
   std::map<Generation, ChunkPlacement> placements_;
+  DomainAssignment assignment_;
   uint32_t used_blob_id_count_ = 0;
   ResyncChunkReply reply_;
 };

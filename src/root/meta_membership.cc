@@ -5,14 +5,16 @@
 #include <algorithm>
 
 #include "cluster/map_changes.h"
+#include "protocol/meta_probe_messages.h"
 #include "root/disk_presence.h"
 #include "root/probing.h"
 #include "root/replica_placement.h"
 
 namespace ridge {
 
-MetaMembership::MetaMembership(RootState& state, RpcClient& client, const RootOptions& options)
-    : state_(state), client_(client), options_(options) {
+MetaMembership::MetaMembership(RootState& state, RpcClient& client, Address leader_address,
+                               const RootOptions& options)
+    : state_(state), client_(client), leader_address_(std::move(leader_address)), options_(options) {
   for (const MetaNodeRecord& node : state_.get_records<MetaNodeRecord>())
     tasks_.spawn(monitor_node(node.info.id));
 }
@@ -212,7 +214,7 @@ Task<Result<MetaDiskState>> MetaMembership::probe_node(MetaNodeId id) {
   for (uint32_t index = 0; index < state_.get_header().thread_count; ++index) {
     RIDGE_CO_ASSIGN(const GetReplicaStatusReply reply,
                     co_await client_.call(get_thread_address(address, index), kNodeRoute,
-                                          GetReplicaStatusRequest{}, kProbeCallOptions));
+                                          ProbeMetaThreadRequest{leader_address_}, kProbeCallOptions));
     if (reply.node_id != id)
       co_return make_error(ErrorCode::kNotFound, "node {} has its address", reply.node_id);
     const Duration write_age = reply.groups.empty() ? Duration{} : reply.groups.front().log_write_age;

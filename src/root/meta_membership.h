@@ -12,7 +12,7 @@ namespace ridge {
 // leader of each group then moves its members to that list.
 class MetaMembership {
  public:
-  MetaMembership(RootState& state, RpcClient& client, const RootOptions& options);
+  MetaMembership(RootState& state, RpcClient& client, Address leader_address, const RootOptions& options);
 
   Task<Result<RegisterMetaNodeReply>> register_node(const Identity& caller, RegisterMetaNodeRequest request);
   Task<Result<MapEpochReply>> remove_node(const Identity& caller, RemoveMetaNodeRequest request);
@@ -39,6 +39,7 @@ class MetaMembership {
 
   RootState& state_;
   RpcClient& client_;
+  Address leader_address_;
   RootOptions options_;
   absl::flat_hash_set<MetaNodeId> monitored_ids_;
   TaskGroup tasks_;

@@ -87,13 +87,13 @@ Task<Result<CountNextReleaseCallRequest::Reply>> count_next_release_call(Leaders
 
 class RootService final : public LeaderService {
  public:
-  RootService(Leadership& leadership, RpcServer& server, RpcClient& client,
+  RootService(Leadership& leadership, RpcServer& server, RpcClient& client, const Address& address,
               const std::optional<ClusterFormat>& format, uint64_t cluster_id, const RootOptions& options)
       : state_(leadership, format, cluster_id),
         monitor_(state_, client, options),
         registry_(state_, monitor_, options),
         space_reserver_(state_, monitor_),
-        membership_(state_, client, options),
+        membership_(state_, client, address, options),
         audit_log_(leadership),
         keys_(leadership, state_, audit_log_, server),
         revocations_(state_, client),
@@ -288,10 +288,10 @@ class RootService final : public LeaderService {
 }  // namespace
 
 std::unique_ptr<LeaderService> create_root_service(Leadership& leadership, RpcServer& server,
-                                                   RpcClient& client,
+                                                   RpcClient& client, const Address& address,
                                                    const std::optional<ClusterFormat>& format,
                                                    uint64_t cluster_id, const RootOptions& options) {
-  return std::make_unique<RootService>(leadership, server, client, format, cluster_id, options);
+  return std::make_unique<RootService>(leadership, server, client, address, format, cluster_id, options);
 }
 
 }  // namespace ridge

@@ -10,9 +10,10 @@
 namespace ridge {
 
 // Returns the root group's service for one term, which serves protocol/root_messages.h on `server` and probes
-// nodes through `client`. `format` is that of an initial node, and is used only in the cluster's first term.
+// nodes through `client`. Peers reach `server` at `address`. `format` is that of an initial node, and is used
+// only in the cluster's first term.
 std::unique_ptr<LeaderService> create_root_service(Leadership& leadership, RpcServer& server,
-                                                   RpcClient& client,
+                                                   RpcClient& client, const Address& address,
                                                    const std::optional<ClusterFormat>& format,
                                                    uint64_t cluster_id, const RootOptions& options);
 

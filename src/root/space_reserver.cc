@@ -121,10 +121,16 @@ void SpaceReserver::update_pool(PoolInfo pool) {
       total.domain_count = std::max(total.domain_count, demand.domain_count);
     }
   }
-  if (total.byte_count == 0 && pool.reserved_bytes == 0) return;
+  const uint64_t old_min_blob_bytes = std::exchange(pool.min_blob_bytes, 0);
+  for (const TargetRecord& record : state_.get_records<TargetRecord>()) {
+    if (record.info.pool_id == pool.id && is_target_usable(record.info))
+      pool.min_blob_bytes = std::max(pool.min_blob_bytes, record.info.min_blob_bytes);
+  }
+  if (total.byte_count == 0 && pool.reserved_bytes == 0 && pool.min_blob_bytes == old_min_blob_bytes) return;
 
   std::vector<TargetSpace> targets;
-  uint64_t step_bytes = kGiB;
+  // Of the smallest reserve. That of a target without available bytes may be partly used, so it comes last.
+  std::pair<bool, uint64_t> step{true, kGiB};
   for (const TargetRecord& record : state_.get_records<TargetRecord>()) {
     const TargetInfo& target = record.info;
     if (target.pool_id != pool.id || !is_target_usable(target)) continue;
@@ -132,11 +138,11 @@ void SpaceReserver::update_pool(PoolInfo pool) {
     targets.push_back({target.domain_id, report.is_reachable
                                              ? report.status.available_bytes + report.status.backlog_bytes
                                              : target.available_bytes});
-    if (target.resync_reserve_bytes > 0)
-      step_bytes = std::min(step_bytes, divide_rounding_up(target.resync_reserve_bytes, kStepsPerReserve));
+    const uint64_t step_bytes = divide_rounding_up(target.resync_reserve_bytes, kStepsPerReserve);
+    step = std::min(step, {target.available_bytes == 0, std::clamp<uint64_t>(step_bytes, 1, kGiB)});
   }
   const uint64_t reserved_bytes =
-      round_down(compute_reserved_bytes(targets, total.byte_count, total.domain_count), step_bytes);
+      round_down(compute_reserved_bytes(targets, total.byte_count, total.domain_count), step.second);
   // The previous term may have counted the shards that have not reported yet.
   pool.reserved_bytes = is_complete ? reserved_bytes : std::max(reserved_bytes, pool.reserved_bytes);
   state_.put_pool(pool);

@@ -18,7 +18,8 @@ struct TargetSpace {
 uint64_t compute_reserved_bytes(std::span<const TargetSpace> targets, uint64_t deferred_bytes,
                                 uint32_t domain_count);
 
-// Serves protocol/space_messages.h, and derives PoolInfo::reserved_bytes from the shards' reports.
+// Serves protocol/space_messages.h, and derives PoolInfo::reserved_bytes from the shards' reports, and
+// PoolInfo::min_blob_bytes.
 class SpaceReserver {
  public:
   SpaceReserver(RootState& state, StorageMonitor& monitor);

@@ -37,9 +37,13 @@ void apply_probe_answer(TargetRecord& target, uint64_t incarnation, const Target
   target.down_duration = {};
   target.has_write_failure = !status.write_failure.empty();
   update_draining(target);
-  if (has_restarted || is_significant_change(info.available_bytes, status.available_bytes) ||
+  const auto [low_reserve, high_reserve] =
+      std::minmax(info.resync_reserve_bytes, status.resync_reserve_bytes);
+  if (has_restarted || high_reserve - low_reserve > high_reserve / 4 ||
+      is_significant_change(info.available_bytes, status.available_bytes) ||
       is_significant_change(info.capacity_bytes, status.capacity_bytes)) {
     info.resync_reserve_bytes = status.resync_reserve_bytes;
+    info.min_blob_bytes = status.min_blob_bytes;
     info.capacity_bytes = status.capacity_bytes;
     info.available_bytes = status.available_bytes;
   }

@@ -366,8 +366,9 @@ TargetStatus BlobStore::get_status() {
       .scrubbed_bytes = scrub.scrubbed_bytes,
       .damaged_blob_count = scrub.damaged_blob_count,
       .oldest_io_age = engine_.scheduler.get_oldest_permit_age(),
-      .resync_reserve_bytes = engine_.budget.get_resync_reserve(),
+      .resync_reserve_bytes = engine_.budget.get_free_reserve(),
       .unrecorded_blob_ids = damage_recorder_.list_unrecorded_blobs(),
+      .min_blob_bytes = engine_.budget.get_min_blob_bytes(),
   };
 }
 

@@ -57,16 +57,24 @@ uint64_t SpaceBudget::get_resync_bytes() {
                   get_index_room(false));
 }
 
+std::optional<uint64_t> SpaceBudget::get_client_entry_limit() {
+  if (configured_index_bytes_ != 0) return configured_index_bytes_ / kIndexEntrySize;
+  if (!profile_.is_rotational) return std::nullopt;
+  return std::max(get_capacity() / kCapacityToIndexRatio, kMinDefaultIndexSize) / kIndexEntrySize;
+}
+
 uint64_t SpaceBudget::get_index_room(bool is_for_client) {
-  if (configured_index_bytes_ == 0 && !profile_.is_rotational) return UINT64_MAX;
-  if (!is_for_client && RIDGE_IS_BUG_PLANTED("resync-ignores-index-limit")) return UINT64_MAX;
-  const uint64_t index_bytes = configured_index_bytes_ != 0
-                                   ? configured_index_bytes_
-                                   : std::max(get_capacity() / kCapacityToIndexRatio, kMinDefaultIndexSize);
-  const uint64_t client_count = index_bytes / kIndexEntrySize;
-  const uint64_t max_count = is_for_client ? client_count : client_count * kResyncIndexFactor;
+  const std::optional<uint64_t> client_count = get_client_entry_limit();
+  if (!client_count || (!is_for_client && RIDGE_IS_BUG_PLANTED("resync-ignores-index-limit")))
+    return UINT64_MAX;
+  const uint64_t max_count = *client_count * (is_for_client ? 1 : kResyncIndexFactor);
   return subtract_saturating(max_count, index_.get_blobs().size()) *
-         divide_rounding_up(get_capacity(), client_count);
+         divide_rounding_up(get_capacity(), *client_count);
+}
+
+uint64_t SpaceBudget::get_min_blob_bytes() {
+  const std::optional<uint64_t> client_count = get_client_entry_limit();
+  return client_count ? divide_rounding_up(get_capacity(), *client_count * kReservedIndexFactor) : 0;
 }
 
 uint64_t SpaceBudget::get_resync_reserve() {
@@ -83,13 +91,19 @@ uint64_t SpaceBudget::get_client_bytes() {
                   get_index_room(true));
 }
 
-uint64_t SpaceBudget::get_available_bytes() {
+uint64_t SpaceBudget::get_reclaimable_bytes() const {
   // Compaction leaves up to 4% of garbage.
-  const uint64_t reclaimable_bytes =
-      subtract_saturating(index_.get_garbage_bytes(), index_.get_stored_bytes() / 25 + kCompactionSlack);
-  return std::min(
-      subtract_saturating(get_resync_bytes() + reclaimable_bytes, get_resync_reserve() + reserved_bytes_),
-      get_index_room(true));
+  return subtract_saturating(index_.get_garbage_bytes(), index_.get_stored_bytes() / 25 + kCompactionSlack);
+}
+
+uint64_t SpaceBudget::get_free_reserve() {
+  return std::min(get_resync_reserve(), get_resync_bytes() + get_reclaimable_bytes());
+}
+
+uint64_t SpaceBudget::get_available_bytes() {
+  return std::min(subtract_saturating(get_resync_bytes() + get_reclaimable_bytes(),
+                                      get_resync_reserve() + reserved_bytes_),
+                  get_index_room(true));
 }
 
 SpaceBudget::Claim SpaceBudget::claim_space(uint64_t byte_count) {

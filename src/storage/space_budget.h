@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "runtime/file_system.h"
@@ -13,9 +14,10 @@ namespace ridge::storage {
 
 inline constexpr uint64_t kMinCapacity = 4 * kMiB;
 inline constexpr uint64_t kMinIndexSize = 64 * kKiB;
-// Resync and repair may grow the index to this multiple of target_index_size. Space reservations count bytes,
-// not index entries, so the factor must exceed kMaxDataMirrorCount.
+// Resync and repair may grow the index to this multiple of target_index_size. Reservations admit
+// kReservedIndexFactor times that size beside the blobs of clients, and the rest is for repair.
 inline constexpr uint64_t kResyncIndexFactor = 10;
+inline constexpr uint64_t kReservedIndexFactor = 8;
 
 // Divides the free space of a target. Client writes stop first, then resync writes, and the rest is enough to
 // compact any one segment.
@@ -56,8 +58,12 @@ class SpaceBudget {
   // The free entries of the index, each as an equal share of the capacity. It limits the three values above.
   // Resync has kResyncIndexFactor times the entries of clients.
   uint64_t get_index_room(bool is_for_client);
+  // See TargetInfo::min_blob_bytes. Zero if the index has no limit.
+  uint64_t get_min_blob_bytes();
   // The size of the reserve that only resync and compaction may use.
   uint64_t get_resync_reserve();
+  // The part of that reserve that is free after compaction.
+  uint64_t get_free_reserve();
   // The part of PoolInfo::reserved_bytes that is free.
   uint64_t get_reserved_bytes();
   void set_reserved_bytes(uint64_t byte_count) { reserved_bytes_ = byte_count; }
@@ -72,6 +78,9 @@ class SpaceBudget {
 
  private:
   Task<> refresh_disk_space();
+  uint64_t get_reclaimable_bytes() const;
+  // Returns the number of index entries at which client writes stop, if there is a limit.
+  std::optional<uint64_t> get_client_entry_limit();
 
   std::string directory_;
   uint64_t configured_capacity_;

@@ -114,6 +114,22 @@ Result<std::vector<BlobWriter::Choice>> BlobWriter::choose_targets(
   return choices;
 }
 
+std::optional<std::vector<BlobWriter::Choice>> BlobWriter::choose_assigned_targets(
+    std::span<const PendingUnit> units, const ChunkPlacement& placement,
+    std::span<const TargetId> failed_target_ids, const StoreOptions& options) {
+  if (!units.front().assigned_domain_id) return std::nullopt;
+  const std::vector<const TargetInfo*> candidates = selector_.list_domain_candidates(
+      make_preference(units.front().slot, placement, options), failed_target_ids);
+  std::vector<Choice> choices;
+  for (const PendingUnit& unit : units) {
+    const auto target = std::ranges::find(candidates, unit.assigned_domain_id, &TargetInfo::domain_id);
+    if (target == candidates.end() || !placement.is_allowed(unit.slot, (*target)->domain_id))
+      return std::nullopt;
+    choices.push_back({(*target)->id, (*target)->domain_id});
+  }
+  return choices;
+}
+
 Status BlobWriter::check_placement(std::span<const UnitSlot> slots, const ChunkPlacement& placement,
                                    const StoreOptions& options) {
   if (!slots.empty()) RIDGE_TRY(choose_targets(slots, placement, {}, options));
@@ -255,13 +271,15 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
     }
     co_await selector_.get_write_set(get_preference())
         .prepare_members(slots.size(), placement, options.domain_count);
-    std::optional<Choice> ranked_choice;
-    if (units.size() == 1 && units.front().data.size() >= kMinRankedUnitSize &&
-        disk_monitor_.has_long_queues())
-      ranked_choice = co_await choose_target_by_load(get_preference(), placement, failed_target_ids);
+    auto preferred_choices = choose_assigned_targets(units, placement, failed_target_ids, options);
+    if (!preferred_choices && units.size() == 1 && units.front().data.size() >= kMinRankedUnitSize &&
+        disk_monitor_.has_long_queues()) {
+      if (const auto choice = co_await choose_target_by_load(get_preference(), placement, failed_target_ids))
+        preferred_choices = std::vector{*choice};
+    }
     const Result<std::vector<Choice>> choices =
-        ranked_choice ? std::vector{*ranked_choice}
-                      : choose_targets(slots, placement, failed_target_ids, options);
+        preferred_choices ? std::move(*preferred_choices)
+                          : choose_targets(slots, placement, failed_target_ids, options);
     if (!choices && should_place_again(slots.front(), options, failed_target_ids)) co_return choices.error();
     if (!choices) co_return target_error.value_or(choices.error());
 
@@ -381,6 +399,9 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
     if (error.code == ErrorCode::kNoSpace && options.io_class == IoClass::kResync) {
       // The shard retries after kBusy, and reports the file as unplaceable after kNoSpace.
       if (stripe.has_busy_target || has_trash || (co_await get_space_activity(connection_)).is_deleting)
+        co_return Error{ErrorCode::kBusy, error.message};
+      // The free space may be in domains that this chunk already uses.
+      if (!options.destination && co_await start_rebalancing(connection_))
         co_return Error{ErrorCode::kBusy, error.message};
     }
     const bool has_no_target = error.code == ErrorCode::kRefused && options.allows_weak_placement;

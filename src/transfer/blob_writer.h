@@ -104,6 +104,11 @@ class BlobWriter {
   Result<std::vector<Choice>> choose_targets(std::span<const UnitSlot> slots, const ChunkPlacement& placement,
                                              std::span<const TargetId> failed_target_ids,
                                              const StoreOptions& options);
+  // Returns nullopt unless each unit has an assigned domain that can take it.
+  std::optional<std::vector<Choice>> choose_assigned_targets(std::span<const PendingUnit> units,
+                                                             const ChunkPlacement& placement,
+                                                             std::span<const TargetId> failed_target_ids,
+                                                             const StoreOptions& options);
   // Returns the least busy of the next few members, or nullopt if `placement` uses all of their domains.
   Task<std::optional<Choice>> choose_target_by_load(TargetPreference preference,
                                                     const ChunkPlacement& placement,

@@ -27,11 +27,19 @@ void add_mirror_parity(const FileLayout& layout, MirrorId mirror_id, Layer& laye
 
 // Returns the disk space that resync may add for `layer`. A chunk with several layers of many ranges gets
 // padding.
-uint64_t estimate_deferred_bytes(const FileLayout& layout, const Layer& layer) {
+uint64_t estimate_deferred_bytes(const FileLayout& layout, const Layer& layer, const ClusterMap& map) {
   const uint64_t data_bytes = count_bytes(layer.ranges);
   const uint64_t padded_bytes = count_bytes(fill_gaps(layer.ranges, kChunkSize / kMaxLayerRangeCount));
-  return get_redundancy_bytes(layout, padded_bytes) + padded_bytes - data_bytes +
-         kBlobOverheadBytes * get_required_domain_count(layout, padded_bytes);
+  const uint64_t blob_count = get_required_domain_count(layout, padded_bytes);
+  uint64_t byte_count = get_redundancy_bytes(layout, padded_bytes) + padded_bytes - data_bytes +
+                        kBlobOverheadBytes * blob_count;
+  for (const Mirror& mirror : layout.mirrors) {
+    if (mirror.kind == MirrorKind::kData && !mirror.is_nosync)
+      byte_count = std::max(
+          byte_count,
+          get_index_reservation(map, mirror.pool_id, blob_count - std::min(blob_count, layer.units.size())));
+  }
+  return byte_count;
 }
 
 }  // namespace
@@ -157,7 +165,8 @@ Task<Status> ChunkUpload::store_delayed(const FileLayout& layout, const ByteChai
   const bool is_concurrent =
       timing == RedundancyTiming::kWithFirstCopy && planner.has_buffer_space(redundancy_bytes);
   StoreOptions options = make_delayed_store_options(layout, data.size());
-  options.redundancy_bytes = redundancy_bytes > 0 ? estimate_deferred_bytes(layout, write_.layer) : 0;
+  options.redundancy_bytes =
+      redundancy_bytes > 0 ? estimate_deferred_bytes(layout, write_.layer, *writer_.connection.get_map()) : 0;
   options.redundancy_pool_ids = redundancy_pool_ids_;
   options.should_cache = !is_concurrent && redundancy_bytes > 0;
   const auto upload = planner.get_link_monitor().track_upload();

@@ -14,6 +14,7 @@ struct PendingUnit {
   uint64_t unit_set_id = 0;  // Parity only.
   // Has the checksum of `data`, and receives the target and the blob id.
   BlobRef* blob = nullptr;
+  std::optional<DomainId> assigned_domain_id;  // See assign_domains(). Another one is used only on a failure.
 };
 
 // Adds parity of `parity_unit_count` units to `layer`, with no blobs yet.

@@ -45,6 +45,11 @@ class TargetSelector {
                                                  std::span<const UnitSlot> slots,
                                                  const ChunkPlacement& placement,
                                                  std::span<const TargetId> excluded_target_ids);
+  // Returns the best writable target of each domain of the pool.
+  std::vector<const TargetInfo*> list_domain_candidates(const TargetPreference& preference,
+                                                        std::span<const TargetId> excluded_target_ids) {
+    return list_pool_candidates(preference, SIZE_MAX, {}, excluded_target_ids);
+  }
   // Returns up to `count` healthy targets of one group, in distinct domains that `placement` does not use.
   std::vector<TargetId> list_alternatives(TargetPreference preference, size_t count,
                                           const ChunkPlacement& placement,

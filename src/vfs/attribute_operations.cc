@@ -74,7 +74,7 @@ Task<Result<Attributes>> fetch_saved_attributes(Request& request, InodeId inode_
   const SpecialInodeTable& special_inodes = request.get_context().special_inodes;
   const bool is_getattr_of_retry = take_getattr_of_retry(request);
   if (const std::optional<Attributes> attributes = co_await find_leased_attributes(request, inode_id)) {
-    co_await request.get_client().wait_for_concurrent_commit(*attributes);
+    RIDGE_CO_TRY(co_await request.get_client().wait_for_concurrent_commit(*attributes));
     co_return *attributes;
   }
   const bool follows_lookup = special_inodes.has_recent_lookup(inode_id);
@@ -98,7 +98,7 @@ Task<Result<Attributes>> fetch_saved_attributes(Request& request, InodeId inode_
     }
   }
   RIDGE_CO_ASSIGN(InodeReply reply, std::move(result));
-  co_await request.get_client().wait_for_concurrent_commit(reply.attributes);
+  RIDGE_CO_TRY(co_await request.get_client().wait_for_concurrent_commit(reply.attributes));
   co_return reply.attributes;
 }
 
@@ -176,7 +176,8 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
     request.reply(&KernelChannel::send_attributes, *placeholder);
     co_return {};
   }
-  co_await context.rename_cycles.prepare_getattr(thread_id);
+  RIDGE_CO_TRY(take_create_error(request));
+  co_await context.rename_cycles.prepare_getattr(thread_id, request.get_node_id());
   RIDGE_CO_ASSIGN(const std::optional<Attributes> walked, co_await find_walked_attributes(request, inode_id));
   if (walked && walked->type == FileType::kDirectory) {
     request.reply(&KernelChannel::send_attributes, *walked);

@@ -52,9 +52,20 @@ std::optional<std::string> DirectoryNodes::find_path(NodeId node_id) const {
 
 absl::InlinedVector<NodeId, 16> DirectoryNodes::list_ancestors(NodeId node_id) const {
   absl::InlinedVector<NodeId, 16> ancestor_ids;
-  for (auto entry = nodes_.find(node_id); entry != nodes_.end() && ancestor_ids.size() < nodes_.size();) {
-    entry = nodes_.find(entry->second.link.parent_id);
-    if (entry != nodes_.end() && entry->first != kRootNodeId) ancestor_ids.push_back(entry->first);
+  absl::InlinedVector<NodeId, 4> pending_ids;
+  const auto push_parents = [&](const Node& node) {
+    if (node.earlier_link) pending_ids.push_back(node.earlier_link->parent_id);
+    pending_ids.push_back(node.link.parent_id);
+  };
+  if (const auto entry = nodes_.find(node_id); entry != nodes_.end()) push_parents(entry->second);
+  while (!pending_ids.empty()) {
+    const auto entry = nodes_.find(pending_ids.back());
+    pending_ids.pop_back();
+    if (entry == nodes_.end() || entry->first == kRootNodeId ||
+        std::ranges::count(ancestor_ids, entry->first) > 0)
+      continue;
+    ancestor_ids.push_back(entry->first);
+    push_parents(entry->second);
   }
   return ancestor_ids;
 }
@@ -187,14 +198,22 @@ std::optional<NodeId> DirectoryNodes::find_movable_node(NodeId parent_id, InodeI
 void DirectoryNodes::begin_move(NodeId node_id, const NodeLink& destination) {
   remove_from_indexes(node_id);
   Node& node = nodes_.at(node_id);
-  node.link = destination;
+  node.earlier_link = std::exchange(node.link, destination);
   ++node.reference_count;
 }
 
 void DirectoryNodes::finish_move(NodeId node_id) {
   add_to_indexes(node_id);
-  const Node& node = nodes_.at(node_id);
+  Node& node = nodes_.at(node_id);
+  node.earlier_link.reset();
   if (node.contains_working_directory) mark_as_working_directory(node.link.parent_id);
+}
+
+void DirectoryNodes::cancel_move(NodeId node_id) {
+  const auto entry = nodes_.find(node_id);
+  if (entry == nodes_.end() || !entry->second.earlier_link) return;
+  entry->second.link = *entry->second.earlier_link;
+  finish_move(node_id);
 }
 
 void DirectoryNodes::add_requests(NodeId node_id, int count) {

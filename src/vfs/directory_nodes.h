@@ -58,7 +58,8 @@ class DirectoryNodes {
   std::optional<NodeId> find_any_node(InodeId inode_id) const;
   // Returns the path from the root, which begins with ".", or nullopt if find_node() fails on it.
   std::optional<std::string> find_path(NodeId node_id) const;
-  // Returns the parent first. It omits the root, and ends at a node whose parent is unknown.
+  // Returns the parent first. It omits the root, and ends at a node whose parent is unknown. Above a node
+  // whose move is not finished, the ancestors of its earlier name follow those of its destination.
   absl::InlinedVector<NodeId, 16> list_ancestors(NodeId node_id) const;
   bool is_ancestor(NodeId ancestor_id, NodeId node_id) const;
   // The next lookup of the node's name gets a new node.
@@ -129,11 +130,14 @@ class DirectoryNodes {
   // Adds one reference. The node's parent is unknown, and no other reply names the node, until finish_move().
   void begin_move(NodeId node_id, const NodeLink& destination);
   void finish_move(NodeId node_id);
+  // Call it if the kernel has certainly not tried the move. The node is then movable again.
+  void cancel_move(NodeId node_id);
 
  private:
   struct Node {
     InodeId inode_id{};
     NodeLink link;
+    std::optional<NodeLink> earlier_link;  // The kernel may still have this one, until finish_move().
     std::optional<Attributes> attributes;
     uint64_t record_number = 0;
     PendingChange last_change;

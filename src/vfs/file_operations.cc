@@ -128,7 +128,7 @@ Task<Result<uint64_t>> fetch_size(Client& client, InodeId inode_id) {
   std::optional<Attributes> attributes = client.find_deferred_attributes(inode_id);
   if (!attributes) {
     RIDGE_CO_ASSIGN(InodeReply reply, co_await client.get_namespace().get_inode({}, inode_id));
-    co_await client.wait_for_concurrent_commit(reply.attributes);
+    RIDGE_CO_TRY(co_await client.wait_for_concurrent_commit(reply.attributes));
     attributes = reply.attributes;
   }
   client.apply_buffered_writes(*attributes);

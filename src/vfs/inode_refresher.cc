@@ -304,7 +304,8 @@ Task<Result<Attributes>> InodeRefresher::handle_refresh_lookup(std::string name,
   if (attempt->is_drop) co_return Attributes{attempt->inode_id};
   Result<InodeReply> reply = co_await client_.get_namespace().get_inode({}, attempt->inode_id);
   if (!reply) co_return attempt->reply.emplace(reply.error());
-  co_await client_.wait_for_concurrent_commit(reply->attributes);
+  if (const Status status = co_await client_.wait_for_concurrent_commit(reply->attributes); !status)
+    co_return attempt->reply.emplace(status.error());
   client_.apply_buffered_writes(reply->attributes);
   // The offset differs from each of ForcedSizeTracker::add_marker().
   reply->attributes.access_time +=

@@ -43,6 +43,7 @@ class InodeRefresher {
   // Call it when a file is opened. A lookup of the hidden directory waits for the root's lock unless it is
   // cached.
   Task<> cache_directory();
+  void mark_directory_as_cached() { is_directory_cached_ = true; }
   // These two count the kernel's references to the hidden directory, as lookup replies and FUSE_FORGET do.
   void record_directory_lookup() { ++directory_lookup_count_; }
   void forget_directory(uint64_t lookup_count, bool has_open_files);

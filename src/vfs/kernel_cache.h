@@ -6,6 +6,7 @@
 #include <atomic>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "base/ids.h"
 #include "base/result.h"
@@ -32,7 +33,11 @@ enum class PathAccess : uint8_t {
   kWriteBack,         // An open with kWriteBackFlag, and sync_file_range(2) that waits.
   kWriteBackAndOpen,  // An open, sync_file_range(2) that does not wait, and kOpen.
   kSeek,              // An open, and lseek(2) to the end, which takes the inode's lock. Then kLookUp.
+  kRename,            // rename(2) of kRenameSourcePath to kRenameTargetPath, which are relative to the path.
 };
+
+inline constexpr std::string_view kRenameSourcePath = "child/source";
+inline constexpr std::string_view kRenameTargetPath = "target";
 
 // All threads of one pool can be waiting for a reply that needs a thread of the other.
 enum class HelperPool : uint8_t { kRefresh, kNotification };

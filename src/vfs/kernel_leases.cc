@@ -58,7 +58,7 @@ bool KernelLeases::lease_name(pid_t thread_id, NodeId node_id, const Credentials
                               const Link& link, const Attributes* attributes) {
   const ShardId shard_id = names_.get_name_shard(link.directory_id, link.name);
   const TimePoint check_time = get_time();
-  if (!may_lease(shard_id)) return false;
+  if (!may_lease(shard_id) || check_time < suspension_end_time_) return false;
   if (attributes == nullptr) {
     if (!leases_.is_name_absent(credentials, link.directory_id, link.name)) return false;
   } else {
@@ -147,9 +147,10 @@ std::vector<InodeId> KernelLeases::list_inodes(bool are_directories_only) const 
   return inode_ids;
 }
 
-void KernelLeases::suspend_directory_caching() {
+TimePoint KernelLeases::suspend_directory_caching() {
   revoke_attributes(list_inodes(/*are_directories_only=*/true));
   suspension_end_time_ = get_time() + kSuspensionTime;
+  return suspension_end_time_;
 }
 
 }  // namespace ridge

@@ -48,8 +48,9 @@ class KernelLeases final : private KernelCacheHandler {
   bool may_have_cached_directory(InodeId directory_id, TimePoint time) const;
   // The same for an inode of another type.
   bool may_have_cached_file(InodeId inode_id, TimePoint time) const;
-  // Makes each permission check of a directory send a getattr for the next seconds.
-  void suspend_directory_caching();
+  // Makes each permission check of a directory send a getattr for the next seconds, and leases no name
+  // meanwhile. Returns the end of that time.
+  TimePoint suspend_directory_caching();
 
  private:
   struct LeasedInode {

@@ -1,12 +1,18 @@
 #include "vfs/load_recorder.h"
 
+#include <algorithm>
+
 #include "cluster/rate_limiter.h"
 
 namespace ridge {
 namespace {
 
 // The thread may call execve(2) with another environment, and its id may be used again.
-constexpr Duration kCallerLifetime = 2s;
+constexpr Duration kMinCallerLifetime = 2s;
+constexpr Duration kMaxCallerLifetime = 30s;
+// A slow read has waited for the process's memory lock, which the reads of its paths need too. Its result
+// lasts this many times as long.
+constexpr int kLifetimeFactor = 50;
 // While other jobs have caps, a caller also expires after this load, because its new job may be one of them.
 constexpr uint64_t kMaxUncappedRequestCount = 64;
 constexpr uint64_t kMaxUncappedBytes = kMiB;
@@ -28,15 +34,18 @@ std::shared_ptr<LoadRecorder::Caller> LoadRecorder::identify_caller(pid_t thread
   const std::shared_ptr<Caller>* cached = callers_.find(thread_id);
   if (cached != nullptr && (*cached)->owner.user_id == user_id && get_time() < (*cached)->expiry_time)
     return *cached;
-  auto caller = std::make_shared<Caller>(LoadOwner{user_id}, get_time() + kCallerLifetime);
+  auto caller = std::make_shared<Caller>(LoadOwner{user_id}, get_time() + kMaxCallerLifetime);
   callers_.insert(thread_id, caller);
   tasks_.spawn(find_job(thread_id, caller));
   return caller;
 }
 
 Task<> LoadRecorder::find_job(pid_t thread_id, std::shared_ptr<Caller> caller) {
+  const TimePoint start_time = get_time();
   if (tasks_.size() <= kMaxPendingReadCount)
     caller->owner.job_id = co_await inspector_.read_job_id(thread_id);
+  caller->expiry_time = start_time + std::clamp(kLifetimeFactor * (get_time() - start_time),
+                                                kMinCallerLifetime, kMaxCallerLifetime);
   record_load(*caller, *std::exchange(caller->early_load, std::nullopt));
 }
 

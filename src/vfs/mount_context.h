@@ -103,6 +103,14 @@ struct Retry {
   bool has_fetched_directory = false;  // A getattr has followed that lookup.
 };
 
+// A reply to a lookup that has asked the kernel to move a directory's node.
+struct NodeMove {
+  NodeId node_id = 0;
+  NodeLink destination;
+  // Until then the kernel's retry after a failed move would begin with a getattr.
+  TimePoint uncached_end_time = TimePoint::max();
+};
+
 struct PrivateMountState {
   bool is_closed = false;   // False also if it cannot be opened.
   bool has_failed = false;  // It cannot be opened, so only the mount point leads to the file system.
@@ -128,15 +136,15 @@ struct MountContext {
   PageCache page_cache{client, monitored_cache, inspector, refresher, page_watchdog};
   PrivateMountState private_mount;
   DirectoryNodes directory_nodes;
-  DirectoryRefresher directory_refresher{directory_nodes, monitored_cache, inspector};
+  DirectoryRefresher directory_refresher{directory_nodes, monitored_cache, inspector,
+                                         refresher.get_directory_path()};
   WalkTracker walks{client, inspector, directory_nodes, kernel_leases};
   OwnerWatcher owners{client, inspector, refresher, directory_nodes, directory_refresher, walks};
   KernelLeases kernel_leases{client.get_namespace(), kernel_cache, inspector, directory_nodes, walks};
   PermissionCheckDetector permission_checks{inspector};
   PathRenewer path_renewer{client.get_namespace(), inspector};
   DirectoryPlacer directory_placer{inspector};
-  // The node that the reply to each thread's last request asked the kernel to move.
-  BoundedCache<pid_t, NodeId> moving_node_ids;
+  BoundedCache<pid_t, NodeMove> node_moves;  // Of the reply to each thread's last request.
   std::pair<pid_t, TimePoint> last_not_found_reply;
   std::map<ShardId, WriteBatchers> write_batchers;
   PendingCreates pending_creates;
@@ -166,8 +174,8 @@ struct MountContext {
   absl::btree_multiset<InodeId> closing_inode_ids;
 
   RenameRaceDetector rename_races{client.get_namespace(), inspector, kernel_leases};
-  RenameCycleDetector rename_cycles{client.get_namespace(), directory_nodes, monitored_cache, inspector,
-                                    kernel_leases,          rename_races};
+  RenameCycleDetector rename_cycles{client.get_namespace(), directory_nodes,    monitored_cache, inspector,
+                                    kernel_leases,          directory_refresher};
   LinkCountTracker link_counts{client.get_namespace(), inspector, refresher};
   // The target of a symbolic link never changes.
   BoundedCache<InodeId, std::string> symlink_targets;

@@ -10,6 +10,8 @@ namespace {
 // A thread that spends longer on a file gains little from a prefetch of the next.
 constexpr Duration kRecentReadTime = 100ms;
 
+using LeasedNames = RenameRaceDetector::LeasedNames;
+
 Task<> release_file_later(NamespaceClient& names, InodeId inode_id) {
   co_await sleep_for(kRetryTime);
   names.release_file(inode_id);
@@ -74,12 +76,19 @@ Task<bool> reply_with_moved_directory(Request& request, const Attributes& attrib
   const auto find_node = [&] { return nodes.find_movable_node(request.get_node_id(), attributes.inode_id); };
   if (!find_node() || !co_await request.get_inspector().is_lookup_retried(request.get_thread_id()))
     co_return false;
+  NodeMove move{.destination = {request.get_node_id(), name}};
+  if (request.get_namespace().get_leases().is_enabled()) {
+    move.uncached_end_time = request.may_be_revalidation()
+                                 ? request.get_context().kernel_leases.suspend_directory_caching()
+                                 : TimePoint::min();
+  }
   // A delayed reply for the earlier name would give the moved entry a timeout.
   co_await request.get_context().kernel_leases.get_names().wait_for_all_names();
   const std::optional<NodeId> node_id = find_node();
   if (!node_id || request.has_replied()) co_return false;
-  nodes.begin_move(*node_id, {request.get_node_id(), name});
-  request.get_context().moving_node_ids.insert(request.get_thread_id(), *node_id);
+  move.node_id = *node_id;
+  nodes.begin_move(*node_id, move.destination);
+  request.get_context().node_moves.insert(request.get_thread_id(), std::move(move));
   co_await reply_with_directory(request, attributes, *node_id);
   co_return true;
 }
@@ -102,7 +111,7 @@ Task<Status> reply_with_entry(Request& request, const Link& link, Result<InodeRe
   co_await context.link_counts.wait_for_decrement(attributes);
   if (!reply->symlink_target.empty())
     context.symlink_targets.insert(attributes.inode_id, reply->symlink_target);
-  co_await context.client.wait_for_concurrent_commit(attributes);
+  RIDGE_CO_TRY(co_await context.client.wait_for_concurrent_commit(attributes));
   context.client.apply_buffered_writes(attributes);
   context.page_cache.get_forced_sizes().record_thread_request(attributes.inode_id, request.get_thread_id());
   co_await context.page_cache.prepare_attribute_reply(attributes);
@@ -201,8 +210,8 @@ Task<Result<InodeReply>> look_up_dangling_entry(const Request& request, const Li
 
 // Another client may change a name between the kernel's lookup and its open, create or stat. The kernel
 // retries only once, so the lookup of that retry keeps its file alive, or an absent name absent.
-Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry) {
-  const auto leased_names = request.get_context().rename_races.get_leased_names();
+Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry,
+                                    const LeasedNames& leased_names) {
   const CreateCall call = co_await request.get_inspector().inspect_create_call(request.get_thread_id());
   MountContext& context = request.get_context();
   // An unknown call may be the thread's next one, so it reserves only one name.
@@ -260,6 +269,14 @@ void reply_with_hidden_directory(Request& request) {
 
 Task<Status> handle_refresh_lookup(Request& request, std::string name) {
   MountContext& context = request.get_context();
+  // A refresh can look its name up more than once. After EIO the kernel would repeat the failed lookup.
+  request.mark_as_revalidation();
+  if (context.directory_refresher.is_helper_thread(request.get_thread_id())) {
+    RIDGE_CO_ASSIGN(const NodeId node_id, co_await context.directory_refresher.handle_hidden_lookup(
+                                              request.get_thread_id(), {request.get_node_id(), name}));
+    send_directory(request, *context.directory_nodes.find_attributes(node_id), node_id);
+    co_return {};
+  }
   RIDGE_CO_ASSIGN(Attributes attributes,
                   co_await context.refresher.handle_refresh_lookup(std::move(name), request.get_thread_id()));
   if (context.refresher.is_drop_thread(request.get_thread_id())) {
@@ -277,7 +294,7 @@ bool is_reading_files(const Request& request) {
   return read_time != nullptr && get_time() - *read_time < kRecentReadTime;
 }
 
-Task<Status> handle_lookup(Request& request, Link link) {
+Task<Status> handle_lookup(Request& request, Link link, LeasedNames leased_names) {
   const auto tracking = request.get_context().directory_nodes.track_request(request.get_node_id());
   request.mark_as_repeatable();
   MountContext& context = request.get_context();
@@ -287,8 +304,9 @@ Task<Status> handle_lookup(Request& request, Link link) {
     reply_with_hidden_directory(request);
     co_return {};
   }
+  request.cancel_untried_move(link.name);
   RIDGE_CO_TRY(co_await context.rename_cycles.check_lookup(request.get_thread_id(),
-                                                           {request.get_node_id(), link.name}));
+                                                           {request.get_node_id(), link.name}, leased_names));
   if (request.has_replied()) co_return {};
   if (context.directory_refresher.is_helper_thread(request.get_thread_id()))
     co_return reply_with_recorded_directory(request, link.name);
@@ -321,9 +339,8 @@ Task<Status> handle_lookup(Request& request, Link link) {
   }
   request.set_assumed_path(std::move(plan.assumed_path));
   if (const std::optional<Retry> retry = request.find_retry())
-    co_return co_await handle_repeated_lookup(request, std::move(link), *retry);
+    co_return co_await handle_repeated_lookup(request, std::move(link), *retry, leased_names);
   const Credentials credentials = request.get_credentials();
-  const auto leased_names = context.rename_races.get_leased_names();
   Result<InodeReply> reply;
   auto leased_reply =
       plan.may_use_leases ? context.kernel_leases.find_entry(credentials, link) : std::nullopt;
@@ -436,7 +453,7 @@ Task<Status> handle_link(Request& request, InodeId inode_id, Link link) {
     co_return co_await reply_with_entry(request, link, std::move(reply));
   context.directory_nodes.remove_link({request.get_node_id(), link.name});
   context.link_counts.record_name(link, reply.attributes);
-  co_await context.client.wait_for_concurrent_commit(reply.attributes);
+  RIDGE_CO_TRY(co_await context.client.wait_for_concurrent_commit(reply.attributes));
   context.client.apply_buffered_writes(reply.attributes);
   co_await reply_with_forced_size(request, scope, ForcedReplyKind::kLink, reply.attributes);
   co_return {};
@@ -498,7 +515,8 @@ Task<Status> handle_rename(Request& request, Link source, Link destination, Node
 }  // namespace
 
 void Dispatcher::start_lookup(const KernelRequest& request, const char* name) {
-  start_request(request, handle_lookup, to_link(request.node_id, name));
+  start_request(request, handle_lookup, to_link(request.node_id, name),
+                context_.rename_races.get_leased_names());
 }
 
 void Dispatcher::forget_node(NodeId node_id, uint64_t lookup_count) {

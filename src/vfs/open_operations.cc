@@ -81,14 +81,21 @@ void expect_save(const Request& request, uint64_t handle_id, StepBatcher& save_b
   save_batcher.expect_thread(request.get_thread_id());
 }
 
-Task<Status> open_created_file(Request& request, PendingCreates::Create& create, FileInfo info) {
-  Result<OpenFile>& file = *create.file;
+// `create` has finished.
+Status get_create_status(const PendingCreates::Create& create) {
+  const Result<OpenFile>& file = *create.file;
   // The shard did not know the reserved id, or another client has taken the name. ESTALE repeats the lookup.
   if (file.has_error_code(ErrorCode::kConflict) ||
       (file.has_error_code(ErrorCode::kAlreadyExists) && (*create.flags & O_EXCL) == 0)) {
-    co_return Error{ErrorCode::kStaleHandle, file.error().message};
+    return Error{ErrorCode::kStaleHandle, file.error().message};
   }
-  RIDGE_CO_TRY(file);
+  RIDGE_TRY(file);
+  return {};
+}
+
+Task<Status> open_created_file(Request& request, PendingCreates::Create& create, FileInfo info) {
+  RIDGE_CO_TRY(get_create_status(create));
+  Result<OpenFile>& file = *create.file;
   RIDGE_CO_ASSIGN(const ContentLease lease,
                   co_await lease_contents(request, *file, info, create.recall_count));
   register_file(request, std::move(*file), lease, info);
@@ -291,6 +298,14 @@ Task<Result<InodeReply>> look_up_for_open(Request& request, Link link, OpenCall 
     context.lookup_opens.add_open(identify_caller(request), call, recall_count, std::move(*file),
                                   is_last_name);
   co_return reply;
+}
+
+Status take_create_error(const Request& request) {
+  PendingCreates& creates = request.get_context().pending_creates;
+  const InodeId inode_id{request.get_node_id()};
+  const PendingCreates::Create* create = creates.find_create(inode_id, identify_caller(request));
+  if (create == nullptr || !create->file || *create->file) return {};
+  return get_create_status(*creates.take_create(inode_id, identify_caller(request), *create->flags));
 }
 
 Task<std::optional<Attributes>> find_opened_attributes(Request& request, InodeId inode_id) {

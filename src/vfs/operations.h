@@ -18,6 +18,9 @@ Task<std::optional<OpenCall>> find_opening_call(Request& request, const PathCall
                                                 bool expects_lease);
 // NamespaceClient::lookup_entry() for such a `call`. `is_last_name` is that of WalkTracker::LookupPlan.
 Task<Result<InodeReply>> look_up_for_open(Request& request, Link link, OpenCall call, bool is_last_name);
+// For a getattr, which precedes the FUSE_OPEN. Returns the error if the caller's create of the inode has
+// failed.
+Status take_create_error(const Request& request);
 // For a getattr. Returns the attributes with which the caller's present open(2) has opened the file.
 Task<std::optional<Attributes>> find_opened_attributes(Request& request, InodeId inode_id);
 // For a getattr that would repeat the attributes of an earlier reply about a file. Returns false if the

@@ -50,7 +50,7 @@ Task<> OwnerWatcher::watch_root() {
   root_watch_ = co_await add_watch(kRootNodeId, kRootInode);
   co_await watches_.renew_watch(kRootInode);
   // The kernel's owner of the root is uid 0 until its first getattr.
-  co_await directory_refresher_.look_up_path("");
+  co_await directory_refresher_.look_up_root();
 }
 
 // The shard announces no change to its writer.
@@ -120,11 +120,10 @@ Task<> OwnerWatcher::refresh_directory(InodeId inode_id, NodeId node_id) {
     if (inode_id == kRootInode) co_await refresher_.prepare_root_reply(recorded);
     break;
   }
-  co_await directory_refresher_.refresh_node(node_id, kNoThreadId);
-  if (nodes_.find_path(node_id)) co_return;
-  // Another client has renamed the directory or an ancestor, and the kernel has invalidated the old name.
-  if (const Result<std::string> path = co_await names_.get_path(inode_id))
-    co_await directory_refresher_.look_up_path(*path);
+  const bool is_refreshed = co_await directory_refresher_.refresh_node(node_id, kNoThreadId);
+  // A getattr finishes the pending change of a node without a path, although its reply may be discarded.
+  if (node_id != kRootNodeId && (!is_refreshed || !nodes_.find_path(node_id)))
+    co_await directory_refresher_.refresh_unreachable_node(node_id);
 }
 
 }  // namespace ridge

@@ -9,8 +9,6 @@ namespace {
 
 // Well within the time between the end of a content lease here and on its shard.
 constexpr Duration kDropTimeout = 150ms;
-// The watchdog leaves the drop to a mount that has run within the timeout.
-constexpr Duration kWatchdogTimeout = 300ms;
 constexpr Duration kWatchdogRenewalInterval = 100ms;
 constexpr size_t kMaxThreadCount = 64;
 constexpr Duration kTruncationTimeout = 3s;
@@ -345,7 +343,7 @@ Task<> PageCache::remove_earlier_sizes(InodeId inode_id, std::shared_ptr<CachedP
 Task<Result<bool>> PageCache::raise_kernel_size(InodeId inode_id, bool is_refresh_deferred) {
   RIDGE_CO_ASSIGN(InodeReply reply, co_await client_.get_namespace().get_inode({}, inode_id));
   Attributes& attributes = reply.attributes;
-  co_await client_.wait_for_concurrent_commit(attributes);
+  RIDGE_CO_TRY(co_await client_.wait_for_concurrent_commit(attributes));
   client_.apply_buffered_writes(attributes);
   co_await prepare_attribute_reply(attributes);
   client_.apply_buffered_writes(attributes);

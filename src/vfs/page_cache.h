@@ -86,6 +86,9 @@ class PageCache final : private ExternalCache {
   // Returns once no page lacks a save that has returned, even right after a pause of the mount.
   Task<> drop_outdated_pages(InodeId inode_id);
   Task<> refresh_size(InodeId inode_id) override;
+  std::optional<Attributes> find_committed_attributes(InodeId inode_id) override {
+    return client_.find_committed_attributes(inode_id);
+  }
   Task<> flush_leased_writes(InodeId inode_id) override { return client_.flush_leased_writes(inode_id); }
   Task<> run_between_appends(InodeId inode_id, std::function<void()> action) override {
     return refresher_.run_between_appends(inode_id, std::move(action));

@@ -9,8 +9,10 @@ namespace {
 constexpr uint64_t kMinConcurrentCreateCount = 4;
 // A directory's exclusive lease arrives within this many creates.
 constexpr uint64_t kCreateCountBeforeLease = 16;
-// No open follows if the caller is killed, or if it called mknod(2) and could not be inspected.
-constexpr Duration kOpenTimeout = 30s;
+// No open follows if the caller is killed, or if it called mknod(2) and could not be inspected. The
+// intervals are counted, so that a pause of the mount does not end the wait.
+constexpr Duration kOpenWaitInterval = 1s;
+constexpr int kMaxOpenWaitCount = 30;
 
 }  // namespace
 
@@ -35,7 +37,10 @@ Task<> PendingCreates::run_create(Key key, std::shared_ptr<Create> create, Task<
   creates_[key] = create;
   create->file.emplace(co_await task);
   create->finished.set();
-  if (co_await create->taken.wait_until(get_time() + kOpenTimeout)) co_return;
+  for (int wait_count = 0; wait_count < kMaxOpenWaitCount || create->request_count > 0;) {
+    if (co_await create->taken.wait_until(get_time() + kOpenWaitInterval)) co_return;
+    if (create->request_count == 0) ++wait_count;
+  }
   if (const auto entry = creates_.find(key); entry != creates_.end() && entry->second == create)
     creates_.erase(entry);
 }

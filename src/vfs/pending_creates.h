@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>
 #include <sys/types.h>
 
@@ -34,6 +35,7 @@ class PendingCreates {
     std::optional<Result<OpenFile>> file;
     Event finished;
     Event taken;
+    int request_count = 0;  // See track_request().
   };
 
   // Returns true once several threads have created files in one directory at the same time.
@@ -49,6 +51,16 @@ class PendingCreates {
   // Runs `task`, and keeps its result for the caller's next open of the inode.
   void add_create(InodeId inode_id, Caller caller, std::optional<int> flags, uint64_t recall_count,
                   Task<Result<OpenFile>> task, WriteBatchers* batchers = nullptr);
+  // Until the result is destroyed, the caller's create of the inode does not time out. Its request may wait
+  // for a rate limit or a shard.
+  [[nodiscard]] auto track_request(InodeId inode_id, Caller caller) {
+    const auto entry = creates_.find({inode_id, caller});
+    const std::shared_ptr<Create> create = entry == creates_.end() ? nullptr : entry->second;
+    if (create) ++create->request_count;
+    return absl::Cleanup([create] {
+      if (create) --create->request_count;
+    });
+  }
   // Returns null unless the inode's create is still running.
   std::shared_ptr<Create> find_running_create(InodeId inode_id) const;
   // Returns null unless `caller` has a create of the inode. The result is valid until the next suspension.

@@ -7,6 +7,7 @@
 #include "client/namespace/namespace_client.h"
 #include "vfs/bounded_cache.h"
 #include "vfs/directory_nodes.h"
+#include "vfs/directory_refresher.h"
 #include "vfs/kernel_cache.h"
 #include "vfs/rename_races.h"
 
@@ -18,22 +19,22 @@ namespace ridge {
 // locks (journal/bugs/rename-into-moved-directory.md).
 class RenameCycleDetector {
  public:
+  using LeasedNames = RenameRaceDetector::LeasedNames;
+
   RenameCycleDetector(NamespaceClient& names, DirectoryNodes& nodes, KernelCache& kernel_cache,
                       CallerInspector& inspector, KernelLeases& kernel_leases,
-                      const RenameRaceDetector& rename_races)
+                      DirectoryRefresher& directory_refresher)
       : names_(names),
         nodes_(nodes),
         kernel_cache_(kernel_cache),
         inspector_(inspector),
         kernel_leases_(kernel_leases),
-        rename_races_(rename_races) {}
+        directory_refresher_(directory_refresher) {}
 
-  // Call it when a name in the directory gets a timeout in the kernel.
-  void record_leased_name(NodeId parent_id);
-  // Call it when a lookup arrives. It asks a shard only if the kernel may find a cycle.
-  Task<Status> check_lookup(pid_t thread_id, NodeLink link);
+  // Call it for each lookup. It asks a shard only if the kernel may find a cycle.
+  Task<Status> check_lookup(pid_t thread_id, NodeLink link, const LeasedNames& leased_names);
   // Call it for each getattr, before anything is read from DirectoryNodes.
-  Task<> prepare_getattr(pid_t thread_id);
+  Task<> prepare_getattr(pid_t thread_id, NodeId node_id);
 
  private:
   // What the kernel may have found without a lookup, as the source of the rename.
@@ -49,12 +50,18 @@ class RenameCycleDetector {
     NodeLink refused_link;
     std::vector<Nesting> nestings;
   };
+  // The time after a correction. The kernel uses no leased name, so it looks up the source of each rename.
+  struct Retry {
+    NodeLink refused_link;
+    TimePoint end_time;
+    NodeId checked_node_id = 0;  // Of the thread's last request, if that was a getattr.
+  };
 
   // Omits those that leases confirm.
-  std::vector<Nesting> list_nestings(const NodeLink* source, const NodeLink& target);
-  // For a node that the kernel could not move. It finds no cycle if the lookup of the ancestor returns a new
-  // node.
-  Task<> retire_ancestor(pid_t thread_id, Nesting nesting);
+  std::vector<Nesting> list_nestings(const NodeLink* source, const NodeLink& target,
+                                     const LeasedNames& leased_names);
+  // For a node that the kernel could not move. It finds no cycle if the lookup of `link` returns a new node.
+  Task<> retire_outdated_ancestor(NodeLink link, NodeId node_id);
   // Returns true if leases show that no directory between the two nodes has moved.
   bool is_leased(const Nesting& nesting);
   // Returns true if the shards show that the cycle may not exist, and false also if one does not answer.
@@ -65,13 +72,10 @@ class RenameCycleDetector {
   KernelCache& kernel_cache_;
   CallerInspector& inspector_;
   KernelLeases& kernel_leases_;
-  const RenameRaceDetector& rename_races_;
+  DirectoryRefresher& directory_refresher_;
   BoundedCache<pid_t, NodeLink> last_links_;  // Of each thread's last lookup since its last getattr.
   BoundedCache<pid_t, Correction> pending_corrections_;
-  BoundedCache<pid_t, Correction> last_corrections_;
-  // The directories with recently leased names, and the last number of KernelNames for each.
-  absl::btree_map<NodeId, uint64_t> leased_name_numbers_;
-  uint64_t min_name_number_ = 0;  // Of `leased_name_numbers_`.
+  BoundedCache<pid_t, Retry> retries_;
 };
 
 }  // namespace ridge

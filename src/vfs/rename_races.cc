@@ -4,24 +4,40 @@
 
 namespace ridge {
 
-void RenameRaceDetector::record_leased_name(InodeId inode_id, const Link& link) {
+void RenameRaceDetector::record_leased_name(InodeId inode_id, NodeId parent_id, const Link& link) {
   const KernelNames& kernel_names = kernel_leases_.get_names();
   if (rotation_number_ < kernel_names.get_first_recent_number()) {
     tables_ = {std::make_shared<NameTable>(), tables_.front()};
     rotation_number_ = kernel_names.get_last_number();
   }
-  auto& names = (*tables_.front())[inode_id];
+  tables_.front()->parent_numbers[parent_id] = kernel_names.get_last_number();
+  auto& names = tables_.front()->names[inode_id];
   auto* const name = std::ranges::find(names, link, &LeasedName::link);
   (name == names.end() ? names.emplace_back(LeasedName{link}) : *name).number =
       kernel_names.get_last_number();
 }
 
-bool RenameRaceDetector::may_have_leased_name(InodeId inode_id) const {
-  const uint64_t min_number = kernel_leases_.get_names().get_first_recent_number();
-  return std::ranges::any_of(tables_, [&](const auto& table) {
-    return table && table->contains(inode_id) &&
-           std::ranges::max(table->at(inode_id), {}, &LeasedName::number).number >= min_number;
-  });
+std::vector<Link> RenameRaceDetector::LeasedNames::list_links(InodeId inode_id) const {
+  std::vector<Link> links;
+  for (const auto& table : tables) {
+    if (!table || !table->names.contains(inode_id)) continue;
+    for (const LeasedName& name : table->names.at(inode_id)) {
+      if (name.number >= min_number) links.push_back(name.link);
+    }
+  }
+  return links;
+}
+
+absl::btree_set<NodeId> RenameRaceDetector::LeasedNames::list_parents(
+    absl::FunctionRef<bool(NodeId)> filter) const {
+  absl::btree_set<NodeId> node_ids;
+  for (const auto& table : tables) {
+    if (!table) continue;
+    for (const auto& [node_id, number] : table->parent_numbers) {
+      if (number >= min_number && filter(node_id)) node_ids.insert(node_id);
+    }
+  }
+  return node_ids;
 }
 
 // mkdir(2) is not repeated after ESTALE. With this wait, only a call that overlaps the other rename gets one.
@@ -32,19 +48,6 @@ Task<> RenameRaceDetector::prepare_permission_check(pid_t thread_id) {
       expired && co_await inspector_.may_rename(thread_id))
     co_await expired->wait();
   get_lookups(thread_id).min_name_number = kernel_names.get_first_live_number();
-}
-
-std::vector<Link> RenameRaceDetector::list_leased_sources(const Link& link, InodeId inode_id,
-                                                          const LeasedNames& leased_names) {
-  std::vector<Link> links;
-  for (const auto& table : leased_names.tables) {
-    if (!table || !table->contains(inode_id) || RIDGE_IS_BUG_PLANTED("rename-of-leased-name-wins-twice"))
-      continue;
-    for (const LeasedName& name : table->at(inode_id)) {
-      if (name.link != link && name.number >= leased_names.min_number) links.push_back(name.link);
-    }
-  }
-  return links;
 }
 
 // A rename between two names of one file does nothing.
@@ -74,7 +77,9 @@ Task<Status> RenameRaceDetector::check_lookup(pid_t thread_id, const Link& link,
   if (is_refused) co_return refuse_lookup(thread_id);
 
   leased_names.min_number = std::max(leased_names.min_number, lookups.min_name_number);
-  std::vector<Link> sources = list_leased_sources(link, attributes.inode_id, leased_names);
+  std::vector<Link> sources = leased_names.list_links(attributes.inode_id);
+  std::erase(sources, link);
+  if (RIDGE_IS_BUG_PLANTED("rename-of-leased-name-wins-twice")) sources.clear();
   if (lookups.previous.inode_id == attributes.inode_id) {
     if (!kernel_leases_.may_have_cached_directory(link.directory_id, lookups.previous.time)) {
       if (co_await is_other_name(lookups.previous.link, attributes)) co_return {};

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 #include <sys/types.h>
 
 #include <optional>
@@ -23,9 +26,16 @@ class RenameRaceDetector {
     Link link;
     uint64_t number = 0;  // That of KernelNames.
   };
-  using NameTable = absl::flat_hash_map<InodeId, absl::InlinedVector<LeasedName, 1>>;
-  // Includes each name that the kernel may have used right before a request.
+  struct NameTable {
+    absl::flat_hash_map<InodeId, absl::InlinedVector<LeasedName, 1>> names;
+    absl::btree_map<NodeId, uint64_t> parent_numbers;  // The number of each directory's last name.
+  };
+  // Includes each name that the kernel may have used right before a request, however long that then waits.
   struct LeasedNames {
+    std::vector<Link> list_links(InodeId inode_id) const;
+    // Returns the directories that have such a name.
+    absl::btree_set<NodeId> list_parents(absl::FunctionRef<bool(NodeId)> filter) const;
+
     std::array<std::shared_ptr<NameTable>, 2> tables;
     uint64_t min_number = 0;
   };
@@ -33,9 +43,8 @@ class RenameRaceDetector {
   RenameRaceDetector(NamespaceClient& names, CallerInspector& inspector, KernelLeases& kernel_leases)
       : names_(names), inspector_(inspector), kernel_leases_(kernel_leases) {}
 
-  void record_leased_name(InodeId inode_id, const Link& link);
-  bool may_have_leased_name(InodeId inode_id) const;
-  // Call it when a lookup arrives.
+  void record_leased_name(InodeId inode_id, NodeId parent_id, const Link& link);
+  // Call it when a lookup arrives, before any wait.
   LeasedNames get_leased_names() const {
     return {tables_, kernel_leases_.get_names().get_first_recent_number()};
   }
@@ -61,9 +70,6 @@ class RenameRaceDetector {
     uint64_t min_name_number = 0;  // Since that getattr the thread has used no leased name below it.
   };
 
-  // Returns the other names under which the kernel may have just found the inode without a request.
-  static std::vector<Link> list_leased_sources(const Link& link, InodeId inode_id,
-                                               const LeasedNames& leased_names);
   Task<bool> is_other_name(Link link, const Attributes& attributes);
   Error refuse_lookup(pid_t thread_id);
   ThreadLookups& get_lookups(pid_t thread_id);

@@ -67,14 +67,25 @@ Request::~Request() {
 
 // After a move the thread uses the node. After a failed move it repeats its path lookup from the start.
 void Request::resolve_node_move() {
-  const NodeId* moving_node_id = context_.moving_node_ids.find(thread_id_);
-  if (moving_node_id == nullptr) return;
-  if (*moving_node_id == node_id_) {
+  const NodeMove* move = context_.node_moves.find(thread_id_);
+  if (move == nullptr) return;
+  if (move->node_id == node_id_) {
     context_.directory_nodes.finish_move(node_id_);
   } else {
+    unconfirmed_move_ = *move;
     record_stale_error();
   }
-  context_.moving_node_ids.erase(thread_id_);
+  context_.node_moves.erase(thread_id_);
+}
+
+// A revalidation moves no node. The kernel drops its entry, and repeats the lookup without a permission
+// check.
+void Request::cancel_untried_move(std::string_view name) {
+  if (!unconfirmed_move_ || unconfirmed_move_->destination != NodeLink(node_id_, name) ||
+      start_time_ >= unconfirmed_move_->uncached_end_time)
+    return;
+  context_.directory_nodes.cancel_move(unconfirmed_move_->node_id);
+  context_.retries.erase(thread_id_);
 }
 
 std::optional<Retry> Request::find_retry() const {
@@ -139,10 +150,8 @@ bool Request::lease_name(const Attributes* attributes) {
 
 bool Request::reply_with_entry(EntryReply entry) {
   entry.is_name_leased = lease_name(&entry.attributes);
-  if (entry.is_name_leased) {
-    context_.rename_races.record_leased_name(entry.attributes.inode_id, leased_lookup_->first);
-    context_.rename_cycles.record_leased_name(node_id_);
-  }
+  if (entry.is_name_leased)
+    context_.rename_races.record_leased_name(entry.attributes.inode_id, node_id_, leased_lookup_->first);
   return reply(&KernelChannel::send_entry, entry);
 }
 

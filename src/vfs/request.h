@@ -61,6 +61,9 @@ class Request final : private InterruptHandler {
   }
   // For a lookup of a name that the kernel may have cached. See get_revalidation_error_number().
   void mark_as_revalidation() { is_revalidation_ = true; }
+  bool may_be_revalidation() const { return is_revalidation_; }
+  // For a lookup. If it repeats a revalidation that was answered with a move, the move can be tried again.
+  void cancel_untried_move(std::string_view name);
   // Sends `entry`, with a timeout for its name after mark_as_leased().
   bool reply_with_entry(EntryReply entry);
   // For a request that adds, replaces or removes `link` in the directory with `node_id`.
@@ -135,6 +138,7 @@ class Request final : private InterruptHandler {
   std::shared_ptr<LoadRecorder::Caller> load_caller_;  // Null if the request does not count as load.
   std::vector<PathStep> assumed_path_;
   std::optional<std::pair<Link, Credentials>> leased_lookup_;
+  std::optional<NodeMove> unconfirmed_move_;  // Of the thread's previous request.
   TimePoint start_time_ = get_time();
   const uint64_t directory_record_count_ = context_.directory_nodes.get_record_count();
   uint64_t read_bytes_ = 0;
@@ -162,6 +166,9 @@ Task<> run_request(MountContext& context, KernelRequest kernel_request, LimitCla
                    Task<Status> (*handler)(Request&, Parameters...),
                    std::type_identity_t<Parameters>... arguments) {
   Request request(context, kernel_request);
+  const auto tracking = context.pending_creates.track_request(
+      InodeId{request.get_node_id()},
+      {request.get_thread_id(), request.get_user_id(), request.get_group_id()});
   if (std::optional<Task<Status>> wait = request.make_limit_wait(limit_class)) {
     if (const Status status = co_await *wait; !status) co_return request.finish(status);
   }

@@ -107,6 +107,7 @@ std::optional<Attributes> WalkTracker::begin_path(Walk& walk, NodeId node_id, In
   walk.name_index = 0;
   walk.start_node_id = node_id;
   walk.steps.clear();
+  walk.steps.reserve(walk.get_path().components.size());
   walk.needs_validation = false;
   const PathCall::Path& path = walk.get_path();
   const bool is_start =
@@ -138,6 +139,12 @@ bool WalkTracker::is_getattr_expected(const Walk& walk, NodeId node_id) {
     default:
       return false;
   }
+}
+
+// No call ends between the lookup of a directory and its getattr, so that getattr needs no inspection.
+bool WalkTracker::is_entering(const Walk& walk, NodeId node_id) {
+  return walk.stage == Stage::kEntered && node_id == walk.node_id && !walk.has_deferred_refusal &&
+         get_time() - walk.step_time < kMaxStepTime;
 }
 
 // For a getattr that is_getattr_expected().
@@ -174,22 +181,21 @@ Task<WalkTracker::GetattrResult> WalkTracker::handle_getattr(Thread thread, Inod
     }
     if (ThreadState* state = find_state(thread.id)) state->walk.stage = Stage::kUnknown;
   }
-  RIDGE_CO_TRY(co_await take_refusal(thread.id));
-  RIDGE_CO_ASSIGN(std::optional<Attributes> attributes,
-                  co_await follow_getattr(thread, inode_id, read_credentials));
-  if (!attributes || !needs_early_validation(get_state(thread.id).walk)) co_return attributes;
+  GetattrResult reply = std::optional<Attributes>();
+  if (ThreadState* state = find_state(thread.id); state && is_entering(state->walk, thread.node_id)) {
+    reply = continue_call(*state, thread.node_id, inode_id);
+  } else {
+    RIDGE_CO_TRY(co_await take_refusal(thread.id));
+    reply = co_await follow_getattr(thread, inode_id, read_credentials);
+  }
+  if (!reply || !*reply || !needs_early_validation(get_state(thread.id).walk)) co_return reply;
   co_return co_await validate_steps(thread, std::move(read_credentials));
 }
 
 Task<WalkTracker::GetattrResult> WalkTracker::follow_getattr(Thread thread, InodeId inode_id,
                                                              CredentialsReader read_credentials) {
   if (ThreadState* state = find_state(thread.id)) {
-    const bool is_expected = is_getattr_expected(state->walk, thread.node_id);
-    // No call ends between the lookup of a directory and its getattr.
-    if (is_expected && state->walk.stage == Stage::kEntered &&
-        get_time() - state->walk.step_time < kMaxStepTime)
-      co_return continue_call(*state, thread.node_id, inode_id);
-    if (is_expected || state->walk.source) {
+    if (is_getattr_expected(state->walk, thread.node_id) || state->walk.source) {
       const uint64_t register_hash = state->walk.call.register_hash;
       const bool is_same_call = co_await inspector_.read_register_hash(thread.id) == register_hash;
       state = &get_state(thread.id);

@@ -214,6 +214,7 @@ class WalkTracker {
   static bool admits_caller(const Walk& walk, size_t name_index, const Attributes& directory);
   static void add_step(Walk& walk, NodeId node_id, const Attributes& directory, std::string name);
   static bool is_getattr_expected(const Walk& walk, NodeId node_id);
+  static bool is_entering(const Walk& walk, NodeId node_id);
   std::optional<Attributes> use_attributes(const Walk& walk, size_t name_index, NodeId node_id) const;
   Task<GetattrResult> follow_getattr(Thread thread, InodeId inode_id, CredentialsReader read_credentials);
   GetattrResult repeat_attributes(Walk& walk, NodeId node_id) const;

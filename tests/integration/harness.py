@@ -22,6 +22,8 @@ IS_SANITIZED = Path(sys.executable).name == "sanitized_python"
 MOUNT_MODE = os.environ.get("RIDGE_TEST_MOUNT_MODE", "noleases")
 # Only detects hangs, so it is far above the duration of any command.
 COMMAND_TIMEOUT_S = 300
+# The prefix of a command that runs `ridge` under strace. LeakSanitizer fails under ptrace.
+STRACE = ("strace", "-E", "LSAN_OPTIONS=detect_leaks=0")
 CRASH_PATTERN = re.compile(r"assertion.* failed|Sanitizer|runtime error:|terminate called", re.IGNORECASE)
 
 Argument = str | bytes | int | os.PathLike[str]
@@ -146,6 +148,15 @@ class Cluster:
 
     def wait_for_resync(self) -> None:
         self.run("resync", "wait", "--timeout", "4m")
+
+    def restore_backup(self, backup_path: Path) -> None:
+        """Replaces the data of meta-0, which must be the only metadata node, and restarts all nodes."""
+        self.run_local("wipe", "meta-0")
+        self.run_local("down")
+        run_ridge("backup", "restore", backup_path, "--config", self.directory / "node.toml",
+                  "--name", "meta-0", "--data", self.directory / "meta-0")
+        self.run_local("up")
+        self.run("repair", "wait", "--timeout", "2m")
 
     def mount(self, *options: Argument) -> Path:
         """Mounts the store on a new directory, and returns that directory."""

@@ -45,6 +45,20 @@ def find_mount_channels(host):
     return pid, [link for link in links.iterdir() if os.path.realpath(link).split("/")[-1] in inodes]
 
 
+def test_command_does_not_wait_for_another_mount(host):
+    write_files(host.root / "run", USER_ID, "a")
+    other_root = host.directory / "other-mount"
+    other_root.mkdir()
+    process = host.cluster.spawn("mount", "--foreground", other_root)
+    try:
+        wait_until(other_root.is_mount, "the other mount is ready")
+        process.send_signal(signal.SIGSTOP)
+        assert host.run("ls", "run").stdout == b"a\n"
+    finally:
+        process.send_signal(signal.SIGCONT)
+        subprocess.run(["fusermount3", "-u", "-z", other_root], check=False)
+
+
 def test_output_and_exit_codes_are_those_with_a_user_key(host):
     write_files(host.root / "run", USER_ID, "a", "b", "removed")
     write_files(host.root / "other", OTHER_USER_ID, "private", "public")

@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from file_trees import MIB
-from harness import COMMAND_TIMEOUT_S, IS_SANITIZED, make_command, wait_until
+from harness import COMMAND_TIMEOUT_S, STRACE, make_command, wait_until
 
 
 @pytest.mark.parametrize("command", ["cat {}", "cp {} -"])
@@ -31,12 +31,11 @@ def test_read_fails_if_source_changes(shared_cluster, store_directory, tmp_path,
     shared_cluster.run("rm", source)
 
 
-@pytest.mark.skipif(IS_SANITIZED, reason="LeakSanitizer does not work under ptrace")
 def test_failed_sync_keeps_local_file(shared_cluster, store_directory, tmp_path):
     shared_cluster.write_file(f"{store_directory}/file", b"new")
     (tmp_path / "file").write_text("old")
     command = make_command("cp", f"ridge:{store_directory}/file", tmp_path)
-    result = subprocess.run(["strace", "-f", "-e", "trace=fsync", "-e", "inject=fsync:error=EIO", *command],
+    result = subprocess.run([*STRACE, "-f", "-e", "trace=fsync", "-e", "inject=fsync:error=EIO", *command],
                             env=shared_cluster.environment, timeout=COMMAND_TIMEOUT_S)
     assert ((tmp_path / "file").read_text(), os.listdir(tmp_path), result.returncode) == ("old", ["file"], 3)
 

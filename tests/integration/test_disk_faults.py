@@ -10,7 +10,7 @@ import sys
 
 import pytest
 from file_trees import corrupt_stored_bytes, make_bytes, read_files, write_files
-from harness import make_command, wait_until
+from harness import STRACE, make_command, wait_until
 
 # Argument: the file. The first read fetches the layout, so the second needs no metadata node.
 READER_SCRIPT = """
@@ -28,7 +28,7 @@ requires_tracing = pytest.mark.skipif(os.geteuid() != 0, reason="tracing a node 
 @contextlib.contextmanager
 def restart_with_tracer(cluster, trace_path, *options):
     cluster.run_local("kill", "storage-0")
-    command = ["strace", "-f", "-qq", "-o", trace_path, *options,
+    command = [*STRACE, "-f", "-qq", "-o", trace_path, *options,
                *make_command("local", "start", cluster.directory, "storage-0")]
     with subprocess.Popen(command, env=cluster.environment) as tracer:
         try:

@@ -236,6 +236,36 @@ def test_rebalance_fills_new_servers(start_cluster: Callable[..., Cluster], tmp_
     assert download_files(cluster, tmp_path) == contents
 
 
+def test_new_servers_fill_by_themselves_while_a_server_is_down(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster("--capacity", "512M", storage_count=4)
+    contents = upload_protected_files(cluster, tmp_path, 200, MIB)
+
+    def get_blob_counts() -> dict[str, int]:
+        return {server["name"]: server["blob_count"] for server in cluster.run_json("server", "list")}
+
+    cluster.run("resync", "pause")
+    cluster.run_local("up", "--storage", 6)
+    cluster.run_local("kill", "storage-0")
+    wait_until(lambda: cluster.get_status()["down_servers"] == ["storage-0"], "storage-0 is down")
+    degraded_file_count = cluster.get_status()["degraded_file_count"]
+    cluster.run("resync", "resume")
+    wait_until(
+        lambda: min(get_blob_counts()[name] for name in ("storage-4", "storage-5")) >= 20,
+        "storage-4 and storage-5 each have 20 blobs",
+        timeout_s=120,
+        interval_s=0.5,
+    )
+    status = cluster.get_status()
+    assert (status["down_servers"], status["degraded_file_count"]) == (["storage-0"], degraded_file_count)
+    assert download_files(cluster, tmp_path) == contents
+    cluster.run_local("start", "storage-0")
+    cluster.run("repair", "wait", "--timeout", "2m")
+    assert {layout["fault_tolerance"] for layout in cluster.run_json("layout", "-r", "ridge:/tree")} == {1}
+    cluster.run("fsck")
+
+
 def test_space_returns_after_churn_with_crashes(
     start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <tuple>
 
 #include "client/client.h"
 #include "client/namespace/content_leases.h"
@@ -18,7 +19,7 @@ struct SimulatedMount final : ExternalCache {
   // As a mount's refresh does, it waits for a commit in flight.
   Task<> refresh_size(InodeId inode_id) override {
     const Result<InodeReply> reply = co_await client.get_namespace().get_inode({}, inode_id);
-    if (reply) co_await client.wait_for_concurrent_commit(reply->attributes);
+    if (reply) std::ignore = co_await client.wait_for_concurrent_commit(reply->attributes);
   }
   Task<> flush_leased_writes(InodeId inode_id) override {
     ++flush_count;
@@ -55,7 +56,7 @@ struct SimulatedMount final : ExternalCache {
   }
   Task<Result<uint64_t>> fetch_size() {
     RIDGE_CO_ASSIGN(InodeReply reply, co_await client.get_namespace().get_inode({}, file->get_inode_id()));
-    co_await client.wait_for_concurrent_commit(reply.attributes);
+    RIDGE_CO_TRY(co_await client.wait_for_concurrent_commit(reply.attributes));
     client.apply_buffered_writes(reply.attributes);
     co_return reply.attributes.size;
   }

@@ -336,8 +336,11 @@ Task<> ContentLeases::revalidate_file(ShardState& shard, ContentRecall recall, I
   if (!version) co_await range_leases_.handle_recall(inode_id);
   shard.unfinished_range_recalls.erase(shard.unfinished_range_recalls.find(recall));
   if (!shard.unfinished_range_recalls.contains(recall)) leases_.report_finished_recalls(shard.shard_id);
+  // A restore from a backup can return the file to `file->version`, while the cache has a later one.
+  const std::optional<Attributes> newest = cache_.find_committed_attributes(inode_id);
   // After any other error the file cannot be read either.
-  if (!version || std::exchange(file->version, *version) != *version)
+  if (!version || std::exchange(file->version, *version) != *version ||
+      (newest && FileVersion{newest->data_generation, newest->change_time} > *version))
     co_await invalidate_file(inode_id, file);
 }
 

@@ -17,6 +17,8 @@ class ExternalCache : public WriteBuffers {
   virtual Task<> drop_pages(InodeId inode_id) = 0;
   // Gives the cache the file's current size, mode and owner.
   virtual Task<> refresh_size(InodeId inode_id) = 0;
+  // Client::find_committed_attributes().
+  virtual std::optional<Attributes> find_committed_attributes(InodeId /*inode_id*/) { return std::nullopt; }
 };
 
 enum class WriteAccess : uint8_t { kNone, kWrite, kDeferredCreate };

@@ -289,14 +289,15 @@ SessionReport ShardCaller::make_report(ShardId shard_id, ShardSession& session) 
   return report;
 }
 
-// The map has the intended replicas. While they move, any other node can be the leader.
+// The map has the intended replicas, the preferred leader first. While they move, any other node can be the
+// leader.
 std::set<Address> ShardCaller::list_report_addresses(ShardId shard_id, const ShardSession& session) const {
   if (session.leader_address && session.unanswered_report_count == 0) return {*session.leader_address};
   const ClusterMap& map = *connection_.get_map();
   const std::vector<Address> replica_addresses = get_replica_addresses(map, shard_id);
+  if (session.unanswered_report_count == 0) return {replica_addresses.front()};
   std::set<Address> addresses(replica_addresses.begin(), replica_addresses.end());
   if (session.leader_address) addresses.insert(*session.leader_address);
-  if (session.unanswered_report_count == 0) return addresses;
   for (const MetaNodeInfo& node : map.meta_nodes) {
     if (!node.is_removed || node.is_up) addresses.insert(get_replica_address(map, node, shard_id));
   }

@@ -39,9 +39,7 @@ FileEdit::FileEdit(FileState& state, Transaction& transaction, Inode& inode)
       old_data_generation_(inode.contents.layout.data_generation),
       old_truncating_session_id_(inode.contents.layout.truncating_session_id) {
   if (state.resyncing_inode_ids.contains(inode.id)) editor_.mark_resync_running();
-  const FileTotals::Record& totals = state.totals.get();
-  if (inode.id < make_inode_id(state.shard.get_id(), totals.first_new_inode_sequence))
-    editor_.set_minimum_version(totals.minimum_version);
+  editor_.set_minimum_version(state.totals.get_minimum_version(inode.id));
 }
 
 FileEdit::FileEdit(FileState& state, Transaction& transaction, Inode& inode, const ChangePermit& permit)

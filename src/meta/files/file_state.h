@@ -21,6 +21,10 @@
 
 namespace ridge {
 
+// A request whose reply has `is_pending` waits this long in total, and its client then repeats it. So the
+// work may outlast a short ConnectionOptions::shard_timeout.
+inline constexpr Duration kPendingReplyDelay = 1s;
+
 // A file, and those of its chunks that a scan selected. They are normalized.
 struct FileChunks {
   Inode inode;

@@ -51,6 +51,11 @@ class FileTotals {
   explicit FileTotals(Transaction& transaction);
 
   const Record& get() const { return record_; }
+  // Returns Record::minimum_version, or zero for an inode of the present incarnation.
+  uint64_t get_minimum_version(InodeId inode_id) const {
+    const InodeId first_new_id = make_inode_id(get_shard_id(inode_id), record_.first_new_inode_sequence);
+    return inode_id < first_new_id ? record_.minimum_version : 0;
+  }
   // The caller's transaction must write some key.
   Record& modify() {
     is_dirty_ = true;

@@ -12,6 +12,10 @@ namespace {
 
 // Of one job on one shard. They share log entries, which matters for small directories.
 constexpr uint64_t kMaxConcurrentStepCount = 32;
+// The steps of a thread take turns, so many full pages at once would all exceed their timeout beside a burst.
+// A page therefore counts as one step for each kEntriesPerStep entries of the shard's last page.
+constexpr uint64_t kEntriesPerStep = 32;
+constexpr uint64_t kMaxPageWeight = kMaxConcurrentStepCount / 2;
 constexpr Duration kStepRetryDelay = 250ms;
 
 // A directory that is being visited. The top one is the root's parent, and has no name.
@@ -22,6 +26,16 @@ struct JobDirectory {
   size_t depth = 0;
   Status listing_status;
 };
+
+struct ShardWindow {
+  Semaphore step_permits{kMaxConcurrentStepCount};
+  uint64_t page_weight = kMaxPageWeight;
+};
+
+uint64_t get_page_weight(const VisitTreePageRequest::Reply& page) {
+  const uint64_t entry_count = page.result.success_count + page.subdirectories.size();
+  return std::clamp<uint64_t>(entry_count / kEntriesPerStep, 1, kMaxPageWeight);
+}
 
 bool is_missing(const Status& status) {
   return status.has_error_code(ErrorCode::kNotFound) || status.has_error_code(ErrorCode::kStaleHandle) ||
@@ -62,15 +76,19 @@ class JobWalker {
   template <typename Request>
   Task<Result<typename Request::Reply>> send_step(const JobDirectory& directory, DirectoryCursor position,
                                                   Request request) {
+    constexpr bool kIsPage = std::same_as<Request, VisitTreePageRequest>;
     for (bool was_route_reset = false;;) {
       const ShardId shard_id = services_.router.get_shard(directory.id, position);
-      const Semaphore::Permit permit =
-          co_await step_permits_.try_emplace(shard_id, kMaxConcurrentStepCount).first->second.acquire();
+      ShardWindow& window = windows_[shard_id];
+      const Semaphore::Permit permit = co_await window.step_permits.acquire(kIsPage ? window.page_weight : 1);
       run_.progress.was_cancelled = job_.is_cancelled;
       if (job_.is_cancelled) co_return Error{ErrorCode::kInterrupted, "the job was cancelled"};
       request.scope = make_scope(directory);
       auto reply = co_await services_.shard.get_connection().call_shard(shard_id, request);
       run_.stall_cause.reset();
+      if constexpr (kIsPage) {
+        if (reply) window.page_weight = get_page_weight(*reply);
+      }
       if (reply) co_return reply;
       if (services_.router.update_route(directory.id, reply.error(), was_route_reset)) continue;
       if (!is_step_outage(reply.error().code)) co_return reply;
@@ -160,7 +178,7 @@ class JobWalker {
   Semaphore& task_permits_;
   const TreeJobRecord& job_ = run_.record;
   const TreeOperation& operation_ = *find_tree_operation(job_.kind);
-  absl::node_hash_map<ShardId, Semaphore> step_permits_;
+  absl::node_hash_map<ShardId, ShardWindow> windows_;
   InodeSet linked_file_ids_;
 };
 

@@ -380,7 +380,7 @@ Task<Result<ConfirmLocksReply>> FileLocks::handle_confirm_locks(const Identity& 
   SessionTable::Session* session = shard_.get_sessions().find_active(request.session_id);
   if (session == nullptr || session->key_id != identity.key_id)
     co_return make_error(ErrorCode::kSessionExpired, "this key has no active session {}", request.session_id);
-  session->last_contact_time = get_time();
+  shard_.get_sessions().record_contact(*session);
   const uint64_t term = shard_.get_leadership().get_term();
   const std::shared_ptr<HolderCheck> check = get_holder_check(request.session_id);
   if (request.check_id.term == term && request.check_id.sequence > check->confirmed_sequence &&

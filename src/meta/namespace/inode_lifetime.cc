@@ -91,6 +91,10 @@ InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_loc
           inode_id, {session_id, shard_.get_sessions().find_active(session_id)->key_id});
   }
   shard_.add_session_end_hook(std::bind_front(&InodeLifetime::retain_orphans, this));
+  shard_.get_sessions().set_open_file_predicate([this](SessionId session_id) {
+    const auto opens = open_times_.find(session_id);
+    return opens != open_times_.end() && !opens->second.empty();
+  });
   shard_.get_leases().set_inode_release_hook(
       [this](SessionId session_id, InodeId inode_id, std::optional<TimePoint> last_use_time) {
         shard_.get_file_reads().record_read(inode_id, session_id);
@@ -183,7 +187,7 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
     session = shard_.get_sessions().find_active(session_id);
   }
   if (session == nullptr || session->key_id != caller.key_id) return now;
-  session->last_contact_time = get_time();
+  shard_.get_sessions().record_contact(*session);
   SessionTable::acknowledge_results(*session, report.acknowledged_sequence);
   if (!session->keeps_files_open) return now;
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/simulation_hooks.h"
 #include "cluster/trash_space.h"
 #include "meta/namespace/operations.h"
 #include "meta/records.h"
@@ -140,6 +141,8 @@ Task<Result<SurveyTrashRequest::Reply>> TrashPurger::survey_pool(const Identity&
   using Survey = SurveyTrashRequest::Reply;
   const auto survey = [&](RequestContext& context) -> Result<Survey> {
     if (services_.lifetime.may_lack_links()) return Survey();
+    if (!request.purged_files.empty() && request.target_ids.empty())
+      RIDGE_RECORD_BRANCH("trash over its limit");
     for (const TrashedFile& file : request.purged_files)
       table_.purge_file(context.transaction, request.pool_id, file);
     return table_.survey_files(context.transaction, request);

@@ -12,6 +12,7 @@ constexpr unsigned kMaxThreadCount = 8;
 constexpr Duration kWindowDuration = 50ms;
 // About the time between the jobs of a busy loop (journal/263-mount-on-several-cores.md).
 constexpr Duration kPollTime = 100us;
+constexpr Duration kIdleTimeout = 500ms;
 constexpr Duration kBusyCpuTime = 15ms;
 
 Duration get_thread_cpu_time() {
@@ -34,7 +35,8 @@ struct Cancellation {
 }  // namespace
 
 BulkWorkPool::BulkWorkPool()
-    : threads_(std::clamp(std::thread::hardware_concurrency() - 1, 1U, kMaxThreadCount), kPollTime) {}
+    : threads_(std::clamp(std::thread::hardware_concurrency() - 1, 1U, kMaxThreadCount),
+               {.poll_time = kPollTime, .idle_timeout = kIdleTimeout}) {}
 
 Task<> BulkWorkPool::run(absl::FunctionRef<void()> function) {
   if (!should_offload()) {

@@ -5,27 +5,38 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <type_traits>
 #include <vector>
 
 #include "runtime/synchronization.h"
 #include "runtime/task.h"
+#include "runtime/task_group.h"
 
 namespace ridge {
 
 class RealRuntime;
+
+struct ThreadPoolOptions {
+  // A thread that runs out of jobs polls for this long before it sleeps, which saves the loop its wake-up.
+  Duration poll_time{};
+  // A thread ends after this long without a job.
+  std::optional<Duration> idle_timeout;
+  // If it is false, functions wait while the pool has no thread and cannot start one.
+  bool may_run_on_caller = true;
+};
 
 // Runs blocking functions for the coroutines of one RealRuntime. Threads start on demand, with all signals
 // blocked. The destructor drops the queued functions and waits for the running ones. If the process cannot
 // start another thread, the existing ones run the function, or the caller if there is none.
 class ThreadPool {
  public:
-  // A thread that runs out of jobs polls for `poll_time` before it sleeps, which saves the loop its wake-up.
-  explicit ThreadPool(size_t max_thread_count, Duration poll_time = {})
-      : max_thread_count_(max_thread_count), poll_time_(poll_time) {}
+  explicit ThreadPool(size_t max_thread_count, ThreadPoolOptions options = {})
+      : max_thread_count_(max_thread_count), options_(options) {}
   ~ThreadPool();
 
   // Calls `function` on a helper thread and returns its result. After cancellation the function still runs,
@@ -61,15 +72,20 @@ class ThreadPool {
   };
 
   void submit(absl::AnyInvocable<void()> function, std::shared_ptr<Event> finished);
-  void run_jobs();
+  bool start_thread();
+  Task<> start_first_thread();
+  void run_jobs(std::list<std::thread>::iterator thread);
+  bool wait_for_job(std::unique_lock<std::mutex>& lock);
   void run_next_job(std::unique_lock<std::mutex>& lock);
   void poll_for_job(std::unique_lock<std::mutex>& lock);
 
   size_t max_thread_count_;
-  const Duration poll_time_;
-  std::vector<std::thread> threads_;
+  const ThreadPoolOptions options_;
+  TaskGroup start_task_;
 
   std::mutex mutex_;
+  std::list<std::thread> threads_;
+  std::thread ended_thread_;  // The next thread that ends joins it.
   std::condition_variable job_added_;
   std::deque<Job> jobs_;
   size_t running_job_count_ = 0;

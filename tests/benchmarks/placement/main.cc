@@ -32,6 +32,9 @@ struct Options {
   uint32_t servers_per_domain = 1;
   uint64_t file_kib = 3662;
   uint32_t added_server_count = 0;
+  uint32_t down_server_count = 0;
+  uint64_t capacity_mib = 32 * kGiB / kMiB;
+  bool should_measure_exposure = true;
   bool has_small_files = false;
   bool is_mirrored = false;
   uint64_t seed = 1;
@@ -41,19 +44,18 @@ class PlacementRun {
  public:
   PlacementRun(Simulator& simulator, const Options& options)
       : options_(options),
-        cluster_(simulator, {.meta_count = 1,
-                             .storage_count = options.server_count,
-                             .servers_per_domain = options.servers_per_domain,
-                             .shard_count = 16,
-                             .meta = {.root = {.placement_group_size = options.group_size},
-                                      .files = {.rebalance_interval = 0s}},
-                             .target = {.capacity_bytes = 32 * kGiB, .cache_bytes = 256 * kMiB}}) {}
+        cluster_(simulator,
+                 {.meta_count = 1,
+                  .storage_count = options.server_count,
+                  .servers_per_domain = options.servers_per_domain,
+                  .shard_count = 16,
+                  .meta = {.root = {.failure_delay = 24h, .placement_group_size = options.group_size},
+                           .files = {.rebalance_interval = 0s}},
+                  .target = {.capacity_bytes = options.capacity_mib * kMiB, .cache_bytes = 256 * kMiB}}) {}
 
   Task<Status> run() {
     RIDGE_CO_TRY(co_await cluster_.start());
-    for (const std::string& name : cluster_.get_storage_names())
-      cluster_.get_host(name).get_disk().set_conditions(
-          {.bytes_per_second = options_.disk_mib_per_second * kMiB});
+    cap_disks();
     if (options_.link_mib_per_second > 0) {
       get_simulator().get_network().set_send_rate(get_simulator().get_executing_host()->get_name(),
                                                   options_.link_mib_per_second * kMiB);
@@ -76,6 +78,44 @@ class PlacementRun {
     std::unique_ptr<Client> client;
     std::vector<InodeId> inode_ids;
   };
+
+  struct TrafficSample {
+    TimePoint time = get_time();
+    std::map<std::string, DiskTraffic> traffic_by_server;
+  };
+
+  void cap_disks() {
+    for (const std::string& name : cluster_.get_storage_names())
+      cluster_.get_host(name).get_disk().set_conditions(
+          {.bytes_per_second = options_.disk_mib_per_second * kMiB});
+  }
+
+  TrafficSample sample_traffic() {
+    TrafficSample sample;
+    for (const std::string& name : cluster_.get_storage_names())
+      sample.traffic_by_server[name] = cluster_.get_host(name).get_disk().get_traffic();
+    return sample;
+  }
+
+  double get_transfer_seconds(uint64_t byte_count) const {
+    return static_cast<double>(byte_count) / static_cast<double>(options_.disk_mib_per_second * kMiB);
+  }
+
+  // A disk's reads and writes are capped separately.
+  void print_traffic(std::string_view phase, const TrafficSample& start) {
+    DiskTraffic total;
+    uint64_t max_bytes = 0;
+    for (const auto& [name, traffic] : sample_traffic().traffic_by_server) {
+      const uint64_t read_bytes = traffic.read_bytes - start.traffic_by_server.at(name).read_bytes;
+      const uint64_t written_bytes = traffic.written_bytes - start.traffic_by_server.at(name).written_bytes;
+      total.read_bytes += read_bytes;
+      total.written_bytes += written_bytes;
+      max_bytes = std::max({max_bytes, read_bytes, written_bytes});
+    }
+    fmt::print("{} {:.1f} s, busiest disk {:.1f} s, {} MiB read, {} MiB written\n", phase,
+               to_seconds(get_time() - start.time), get_transfer_seconds(max_bytes), total.read_bytes / kMiB,
+               total.written_bytes / kMiB);
+  }
 
   Task<> put_file(Writer& writer, Link link, uint64_t size, Semaphore::Permit /*permit*/) {
     CO_ASSERT_ASSIGN(const Attributes file,
@@ -155,16 +195,18 @@ class PlacementRun {
     cluster_.wipe_node(kLostServerName);
     RIDGE_CO_TRY(co_await send_operator_command(cluster_.get_connection(),
                                                 ChangeServerRequest{kLostServerName, ServerAction::kFail}));
-    const TimePoint start_time = get_time();
+    const TrafficSample start = sample_traffic();
     RIDGE_CO_TRY(co_await wait_for_repair(cluster_.get_connection()));
-    const auto bytes_per_second = static_cast<double>(options_.disk_mib_per_second * kMiB);
+    print_traffic("repair", start);
     uint64_t max_source_bytes = 0;
     for (const auto& [name, byte_count] : source_bytes_)
       max_source_bytes = std::max(max_source_bytes, byte_count);
-    fmt::print("repair {:.1f} s, its reads if evenly spread {:.1f} s, all sources on one server {:.1f} s\n",
-               to_seconds(get_time() - start_time),
-               static_cast<double>(repair_read_bytes_) / (options_.server_count - 1) / bytes_per_second,
-               static_cast<double>(max_source_bytes) / bytes_per_second);
+    const ClusterMap& map = *cluster_.get_connection().get_map();
+    const TargetInfo& lost_target = *std::ranges::find(map.targets, TargetState::kFailed, &TargetInfo::state);
+    const auto group_size = std::ranges::count(map.targets, lost_target.group_id, &TargetInfo::group_id);
+    fmt::print("its reads if evenly spread over the group {:.1f} s, all sources on one server {:.1f} s\n",
+               get_transfer_seconds(repair_read_bytes_ / (group_size - 1)),
+               get_transfer_seconds(max_source_bytes));
     co_return co_await measure_exposure("repair");
   }
 
@@ -172,12 +214,20 @@ class PlacementRun {
     ClusterConnection& connection = cluster_.get_connection();
     RIDGE_CO_TRY(
         co_await send_operator_command(connection, ChangeServerRequest{"storage-1", ServerAction::kDrain}));
+    TrafficSample start = sample_traffic();
     RIDGE_CO_TRY(co_await wait_for_repair(connection));
+    print_traffic("drain", start);
     RIDGE_CO_TRY(co_await measure_exposure("drain"));
     for (uint32_t index = 0; index < options_.added_server_count; ++index)
       cluster_.start_node(fmt::format("storage-{}", options_.server_count + index));
     RIDGE_CO_TRY(co_await cluster_.wait_until_ready());
+    cap_disks();
+    for (uint32_t index = 0; index < options_.down_server_count; ++index)
+      cluster_.get_host(fmt::format("storage-{}", 2 + index)).kill();
+    co_await sleep_for(15s);
+    start = sample_traffic();
     RIDGE_CO_ASSIGN(const RebalanceResult result, co_await rebalance_targets(connection));
+    print_traffic("rebalancing", start);
     co_await sleep_for(60s);
     RIDGE_CO_ASSIGN(const RebalanceResult rest, co_await rebalance_targets(connection, {.is_dry_run = true}));
     fmt::print("rebalancing moved {} MiB for an excess of {} MiB, and left {} MiB\n",
@@ -187,6 +237,7 @@ class PlacementRun {
 
   // Counts the random losses of 3 and of 6 servers that destroy some file, by the files' layouts.
   Task<Status> measure_exposure(std::string_view phase) {
+    if (!options_.should_measure_exposure) co_return {};
     FileAdmin admin(writers_.front().client->get_shard_caller(), {});
     std::map<std::string, std::vector<uint32_t>> file_indexes_by_server;
     uint32_t file_count = 0;
@@ -267,6 +318,9 @@ int main(int argc, char** argv) {
   command.add_option("--file-size", options.file_kib, "Mean KiB of a file")->check(CLI::Range(1, 5000));
   command.add_option("--add", options.added_server_count,
                      "Then drains a server, adds this many, and rebalances");
+  command.add_option("--down", options.down_server_count, "Servers that are down during the rebalancing");
+  command.add_option("--capacity", options.capacity_mib, "MiB of each disk")->check(CLI::PositiveNumber);
+  command.add_flag("!--no-exposure", options.should_measure_exposure, "Omits the random losses");
   command.add_flag("--small", options.has_small_files,
                    "Files of 32 KiB with 2 mirrors, instead of 3.75 MB with 8+2");
   command.add_flag("--mirrored", options.is_mirrored, "2 mirrors for large files too");

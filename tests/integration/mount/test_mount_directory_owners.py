@@ -4,7 +4,9 @@ import contextlib
 import errno
 import os
 import stat
+import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -52,11 +54,8 @@ def open_parent(path: Path) -> Iterator[int]:
     ("run/output", "archived", "archived")], ids=["renamed", "parent_renamed", "moved"])
 def test_new_owner_may_fchmod_a_renamed_directory(roots: tuple[Path, Path], old_path: str, new_path: str,
                                                   changed_path: str, replacement: str,
-                                                  is_chown_local: bool, request) -> None:
+                                                  is_chown_local: bool) -> None:
     root, other_root = roots
-    if (replacement == "file" or
-            (new_path == "archived" and replacement == "directory" and is_chown_local)):
-        request.applymarker(mark_known_issue("no path leads to the open node of the directory"))
     (other_root / "run/output").mkdir(parents=True)
     with open_descriptor(root / "run/output", os.O_RDONLY) as descriptor:
         os.rename(other_root / old_path, other_root / new_path)
@@ -64,8 +63,55 @@ def test_new_owner_may_fchmod_a_renamed_directory(roots: tuple[Path, Path], old_
             (Path.mkdir if replacement == "directory" else Path.touch)(other_root / old_path)
         assert (root / old_path).exists() == (replacement != "none")
         os.chown((root if is_chown_local else other_root) / changed_path, USER_ID, GROUP_ID)
-        result = call_as_user(lambda: os.fchmod(descriptor, 0o750))
-    check_outcome(result, "ok")
+        assert call_as_user(lambda: os.fchmod(descriptor, 0o750)) == "ok"
+        assert ".ridge-refresh" not in os.readlink(f"/proc/self/fd/{descriptor}")
+
+
+@contextlib.contextmanager
+def open_unreachable_directory(root: Path, other_root: Path) -> Iterator[int]:
+    """The directory is now `new`. The kernel has invalidated the descriptor's entry."""
+    (other_root / "old").mkdir()
+    with open_descriptor(root / "old", os.O_RDONLY) as descriptor:
+        os.rename(other_root / "old", other_root / "new")
+        (other_root / "old").touch()
+        assert (root / "old").is_file()
+        yield descriptor
+
+
+def test_each_new_owner_may_fchmod_an_unreachable_directory(roots: tuple[Path, Path]) -> None:
+    root, other_root = roots
+    with (open_unreachable_directory(root, other_root) as descriptor,
+          open_descriptor(root / "new", os.O_RDONLY) as other_descriptor):
+        for index in range(50):
+            for user_id, expected in ((USER_ID, "ok"), (0, "EPERM")):
+                os.chown(roots[index % 2] / "new", user_id, GROUP_ID)
+                assert call_as_user(lambda: os.fchmod(descriptor, 0o750)) == expected
+                assert call_as_user(lambda: os.fchmod(other_descriptor, 0o750)) == expected
+        assert os.stat("..", dir_fd=descriptor).st_ino == root.stat().st_ino
+        assert os.readlink(f"/proc/self/fd/{other_descriptor}") == str(root / "new")
+
+
+def test_new_owner_may_fchmod_an_unreachable_directory_beside_renames(roots: tuple[Path, Path]) -> None:
+    """A rename holds the kernel's rename mutex while it waits for the lock that chown(2) has."""
+    root, other_root = roots
+    is_finished = threading.Event()
+
+    def move_file() -> None:
+        while not is_finished.is_set():
+            os.rename(root / "file", root / "new/file")
+            os.rename(root / "new/file", root / "file")
+
+    (root / "file").touch()
+    with open_unreachable_directory(root, other_root) as descriptor, ThreadPoolExecutor(1) as executor:
+        mover = executor.submit(move_file)
+        try:
+            for _ in range(3):
+                os.chown(root / "new", USER_ID, GROUP_ID)
+                assert call_as_user(lambda: os.fchmod(descriptor, 0o750)) == "ok"
+                os.chown(root / "new", 0, 0)
+        finally:
+            is_finished.set()
+        mover.result()
 
 
 BIND_MOUNT_MARK = mark_known_issue("the kernel does not revalidate the root of a bind mount")

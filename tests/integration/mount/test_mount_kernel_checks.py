@@ -3,12 +3,15 @@
 import contextlib
 import errno
 import os
+import subprocess
+import sys
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from known_issues import check_outcome, mark_known_issue
+from harness import Cluster
 from mount_support import (Directories, expect_error, mount_without_caller_access, open_descriptor,
                            requires_root, start_python)
 
@@ -19,6 +22,19 @@ print("opened")
 while True:
     os.fstat(descriptor)
     time.sleep(random.uniform(0, 0.002))
+"""
+
+# No name is leased for 2 s after a change.
+STAT_LOOP = """
+import os, sys, time
+def repeat_stat(duration_s):
+    deadline = time.monotonic() + duration_s
+    while time.monotonic() < deadline:
+        os.access(sys.argv[1], os.F_OK, dir_fd=int(sys.argv[2]))
+        time.sleep(0.001)
+repeat_stat(2.5)
+print("leased", flush=True)
+repeat_stat(60)
 """
 
 
@@ -109,27 +125,57 @@ def test_rename_of_a_leased_name_follows_a_move(start_cluster, is_source_ancesto
             assert ("moved" in os.listdir(child)) == ("source" in os.listdir(child)) == is_source_ancestor
 
 
-@requires_root
-@pytest.mark.parametrize("mode", [
-    "noleases", pytest.param("leases", marks=mark_known_issue("the source of the rename is unknown", False))])
-def test_uninspectable_rename_follows_a_move(start_cluster, tmp_path, mode):
-    cluster = start_cluster(storage_count=1)
+@contextlib.contextmanager
+def open_moved_directory(cluster: Cluster, mount_point: Path, mode: str) -> Iterator[int]:
+    """The mount cannot inspect this process. Its kernel has the result below top/parent, and top/child has
+    another node."""
     other_root = cluster.mount()
-    (other_root / "top/parent/child").mkdir(parents=True)
-    with (mount_without_caller_access(cluster, tmp_path / "mount", "-o", mode) as root,
-          open_descriptor(root / "top/parent/child", os.O_RDONLY) as child,
-          ThreadPoolExecutor(1) as executor):
+    (other_root / "top/parent/child/source").mkdir(parents=True)
+    with (mount_without_caller_access(cluster, mount_point, "-o", mode) as root,
+          open_descriptor(root / "top/parent/child", os.O_RDONLY) as child):
         (other_root / "top/parent/child").rename(other_root / "top/child")
         # This call is not repeated after ESTALE, so its lookups move no node.
         os.mkdir(root / "top/child/sibling")
         with open_descriptor(root / "top/child/sibling", os.O_RDONLY):
-            # No name is leased for 2 s after a change.
-            deadline = time.monotonic() + 2.5
-            while time.monotonic() < deadline:
-                (root / "top/parent").stat()
-            error = executor.submit(os.rename, root / "top/parent", "moved", dst_dir_fd=child).exception()
-    assert error is None or error.errno == errno.ESTALE
-    check_outcome(error, None)
+            yield child
+
+
+@contextlib.contextmanager
+def repeat_stat(path: Path | str, directory: int, is_inspectable: bool) -> Iterator[None]:
+    """mount_without_caller_access() can inspect a process that has no more capabilities than the mount."""
+    prefix = ["setpriv", "--bounding-set=-sys_ptrace"] if is_inspectable else []
+    with subprocess.Popen([*prefix, sys.executable, "-c", STAT_LOOP, path, str(directory)],
+                          pass_fds=[directory], stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout.readline() == "leased\n"
+            yield
+        finally:
+            process.kill()
+
+
+@requires_root
+@pytest.mark.parametrize("mode, is_lease_inspectable",
+                         [("noleases", False), ("leases", False), ("leases", True)])
+@pytest.mark.parametrize("is_source_ancestor", [False, True])
+def test_uninspectable_rename_follows_a_move(start_cluster, tmp_path, mode, is_lease_inspectable,
+                                             is_source_ancestor):
+    cluster = start_cluster(storage_count=1)
+    parent = tmp_path / "mount/top/parent"
+    source, target = (parent, "moved") if is_source_ancestor else ("source", parent)
+    with open_moved_directory(cluster, tmp_path / "mount", mode) as child:
+        with repeat_stat(source, child, is_lease_inspectable):
+            os.rename(source, target, src_dir_fd=child, dst_dir_fd=child)
+        assert sorted(os.listdir(child)) == (["moved", "sibling", "source"] if is_source_ancestor else
+                                             ["sibling"])
+
+
+@requires_root
+@pytest.mark.parametrize("is_lease_inspectable", [False, True])
+def test_uninspectable_mkdir_follows_a_move(start_cluster, tmp_path, is_lease_inspectable):
+    cluster = start_cluster(storage_count=1)
+    with (open_moved_directory(cluster, tmp_path / "mount", "leases") as child,
+          repeat_stat(tmp_path / "mount/top/parent", child, is_lease_inspectable)):
+        os.mkdir("created", dir_fd=child)
 
 
 @pytest.mark.parametrize("is_moved", [False, True])

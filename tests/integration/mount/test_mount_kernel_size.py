@@ -18,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import COMMAND_TIMEOUT_S, make_command, wait_until
+from harness import COMMAND_TIMEOUT_S, STRACE, make_command, wait_until
 from kernel_reads import (IOCB_CMD_PWRITE, get_address, is_io_uring_available, read_with_sendfile,
                           run_io_uring_request, run_libaio_request)
 from mount_support import (KERNEL_VERSION, expect_error, is_mounted, mount_in_foreground, open_descriptor,
@@ -72,7 +72,7 @@ def get_tracer_pids(pid):
 
 def mount_without_system_call(cluster, mount_point, name):
     """A user's mount lacks fsopen, and also open_tree if it may not create a user namespace."""
-    command = ["strace", "-D", "-f", "-qq", "-o", os.devnull, "-e", f"inject={name}:error=EPERM",
+    command = [*STRACE, "-D", "-f", "-qq", "-o", os.devnull, "-e", f"inject={name}:error=EPERM",
                *make_command("mount", "--foreground", mount_point)]
     process = subprocess.Popen(command, env=cluster.environment)
     wait_until(lambda: is_mounted(mount_point) or process.poll() is not None, "it is mounted")
@@ -326,7 +326,7 @@ def test_seek_to_the_end_under_a_lock_finds_the_saved_size(directories):
 @requires_root
 def test_rwf_append_after_a_truncation_during_a_refresh(shared_cluster, directories, mount_point):
     """strace delays the lseek with which the mount reads the kernel's size after the extension."""
-    command = ["strace", "-D", "-f", "-qq", "-o", os.devnull, "-e", "inject=lseek:delay_exit=2s",
+    command = [*STRACE, "-D", "-f", "-qq", "-o", os.devnull, "-e", "inject=lseek:delay_exit=2s",
                *make_command("mount", mount_point)]
     subprocess.run(command, env=shared_cluster.environment, check=True, timeout=COMMAND_TIMEOUT_S)
     with (open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_SYNC) as writer,
@@ -440,7 +440,7 @@ def test_size_is_refreshed_while_the_root_directory_is_locked(start_cluster, are
 
 
 def mount_without_private_mount(cluster, mount_point):
-    command = ["strace", "-D", "-f", "-qq", "-o", os.devnull, "-e", "inject=open_tree:error=EPERM",
+    command = [*STRACE, "-D", "-f", "-qq", "-o", os.devnull, "-e", "inject=open_tree:error=EPERM",
                *make_command("mount", mount_point)]
     subprocess.run(command, env=cluster.environment, check=True, timeout=COMMAND_TIMEOUT_S)
 

@@ -28,6 +28,12 @@ def test_unmount_ends_the_process(shared_cluster: Cluster, mount_point: Path) ->
     assert process.wait(COMMAND_TIMEOUT_S) == 0
 
 
+def test_mount_keeps_its_scheduling_policy(shared_cluster: Cluster, mount_point: Path) -> None:
+    """Under SCHED_BATCH, each request beside a spinning process would wait for the scheduler's tick."""
+    process = mount_in_foreground(shared_cluster, mount_point)
+    assert os.sched_getscheduler(process.pid) == os.sched_getscheduler(0)
+
+
 def test_sigterm_saves_buffered_writes_and_unmounts(shared_cluster: Cluster, store_directory: str,
                                                     mount_point: Path) -> None:
     process = mount_in_foreground(shared_cluster, mount_point)

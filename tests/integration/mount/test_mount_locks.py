@@ -15,7 +15,7 @@ from harness import COMMAND_TIMEOUT_S
 from known_issues import check_outcome, mark_known_issue
 from lock_support import LOCK_KINDS, SCRIPT_PREFIX, is_locked, try_lock
 from mount_support import (Directories, expect_error, kill_mount, mount_in_foreground, open_descriptor,
-                           start_python, wait_for_blocked_request)
+                           pause_processes, start_python, wait_for_blocked_request)
 
 FLOCK_FORMAT = "hhqqi4x"
 OPEN_FLAGS = os.O_RDWR | os.O_CREAT
@@ -223,6 +223,30 @@ def test_refused_flock_keeps_the_lock_of_another_thread(directories):
             attempt.result()
             assert not try_lock(holder, "flock")
             fcntl.flock(shared, fcntl.LOCK_UN)
+
+
+@mark_known_issue("the retry of a refused flock holds the lock during its size check", is_deterministic=False)
+def test_refused_flock_does_not_refuse_another_request(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=1)
+    mount_process = mount_in_foreground(cluster, mount_point)
+    with open_descriptor(cluster.mount() / "file", OPEN_FLAGS) as holder, ThreadPoolExecutor(1) as pool:
+        meta_pid = cluster.list_nodes()["meta-0"]["pid"]
+        for size in range(1, 4):
+            with open_descriptor(mount_point / "file", OPEN_FLAGS) as caller:
+                fcntl.flock(holder, fcntl.LOCK_EX)
+                attempt = pool.submit(try_lock, caller, "flock")
+                time.sleep(0.02)  # The mount repeats a refused request after 50 ms.
+                os.ftruncate(holder, size)
+                fcntl.flock(holder, fcntl.LOCK_UN)
+                # The shard executes the repeated request while the mount of `caller` is paused.
+                with contextlib.ExitStack() as mount_pause:
+                    with pause_processes(meta_pid):
+                        time.sleep(0.1)
+                        mount_pause.enter_context(pause_processes(mount_process.pid))
+                    is_refused = not try_lock(holder, "flock")
+                fcntl.flock(holder, fcntl.LOCK_UN)
+                # Only a successful `attempt` can justify the refusal.
+                check_outcome(not attempt.result() and is_refused, False)
 
 
 @mark_known_issue("HDF5 uses the size from before its flock")

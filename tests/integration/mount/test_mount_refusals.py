@@ -9,7 +9,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import COMMAND_TIMEOUT_S, IS_SANITIZED, make_command, wait_until
+from harness import COMMAND_TIMEOUT_S, IS_SANITIZED, STRACE, make_command, wait_until
 from mount_support import (KERNEL_VERSION, PYTHON, check_libc_result, expect_error, is_mounted, libc,
                            requires_root, run_program)
 
@@ -29,7 +29,7 @@ def check_refused_start(cluster, mount_point, prefix, cause):
 
 @pytest.mark.parametrize("name", ["close_range", "statx", "capget"])
 def test_mount_needs_its_system_calls(shared_cluster, mount_point, name):
-    prefix = ["strace", "-D", "-f", "-qq", "-o", os.devnull, "-e", f"inject={name}:error=ENOSYS"]
+    prefix = [*STRACE, "-D", "-f", "-qq", "-o", os.devnull, "-e", f"inject={name}:error=ENOSYS"]
     check_refused_start(shared_cluster, mount_point, prefix, f"denies this call: {name}".encode())
 
 

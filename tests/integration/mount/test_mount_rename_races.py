@@ -13,15 +13,34 @@ import pytest
 from mount_support import expect_error, mount_without_caller_access, open_descriptor, requires_root
 
 JOB_COUNT = 100
+parametrize_job_type = pytest.mark.parametrize(
+    ("create_job", "new_name"), [(Path.touch, "running/{}"), (Path.mkdir, "queue/{}.running")],
+    ids=["file", "directory"])
+
+
+@pytest.fixture
+def uninspectable_directories(shared_cluster, store_directory, tmp_path):
+    """`store_directory` on three mounts that have no access to this process."""
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(mount_without_caller_access(shared_cluster, tmp_path / name))
+               / store_directory[1:] for name in "abc"]
 
 
 @pytest.mark.parametrize("options", ["defaults", "noallow_other"])
-@pytest.mark.parametrize(("create_job", "new_name"),
-                         [(Path.touch, "running/{}"), (Path.mkdir, "queue/{}.running")],
-                         ids=["file", "directory"])
+@parametrize_job_type
 def test_one_of_several_equal_renames_succeeds(shared_cluster, store_directory, options, create_job,
                                                new_name):
     directories = [shared_cluster.mount("-o", options) / store_directory[1:] for _ in range(3)]
+    check_equal_renames(directories, create_job, new_name)
+
+
+@requires_root
+@parametrize_job_type
+def test_one_of_several_equal_uninspectable_renames_succeeds(uninspectable_directories, create_job, new_name):
+    check_equal_renames(uninspectable_directories, create_job, new_name)
+
+
+def check_equal_renames(directories, create_job, new_name):
     for name in ("queue", "running"):
         (directories[0] / name).mkdir()
     for job in range(JOB_COUNT):
@@ -87,11 +106,8 @@ def test_mkfifo_on_a_renamed_fifo_gives_eexist(directories):
 
 @requires_root
 @pytest.mark.parametrize("create_job", [Path.touch, os.mkfifo])
-def test_one_uninspectable_rename_succeeds(shared_cluster, store_directory, tmp_path, create_job):
-    with contextlib.ExitStack() as stack:
-        mounts = [stack.enter_context(mount_without_caller_access(shared_cluster, tmp_path / name))
-                  for name in "abc"]
-        check_renames_onto_a_cached_name([mount / store_directory[1:] for mount in mounts], create_job)
+def test_one_uninspectable_rename_succeeds(uninspectable_directories, create_job):
+    check_renames_onto_a_cached_name(uninspectable_directories, create_job)
 
 
 def check_renames_onto_a_cached_name(parents, create_job):

@@ -8,7 +8,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import COMMAND_TIMEOUT_S, make_command
+from harness import COMMAND_TIMEOUT_S, STRACE, make_command
 from mount_support import libc, mount_without_caller_access, open_descriptor, requires_root
 
 pytestmark = requires_root
@@ -71,7 +71,7 @@ def test_overwrite_at_an_outdated_size_is_interrupted_once(paths):
 
 def test_most_writes_need_no_flags(shared_cluster, store_directory, mount_point, tmp_path):
     trace_path = tmp_path / "trace"
-    command = ["strace", "-D", "-f", "-qq", "-o", trace_path, "-e", "trace=openat",
+    command = [*STRACE, "-D", "-f", "-qq", "-o", trace_path, "-e", "trace=openat",
                *make_command("mount", mount_point)]
     subprocess.run(command, env=shared_cluster.environment, check=True, timeout=COMMAND_TIMEOUT_S)
     with open_descriptor(mount_point / store_directory[1:] / "file", os.O_WRONLY | os.O_CREAT) as writer:

@@ -189,6 +189,7 @@ Task<> BackupCheck::check_restore_beside_old_disk() {
   if (are_clocks_behind) {
     increment_counter("fault: disk of an earlier restore with higher terms");
     co_await sleep_for(2s);
+    const std::shared_ptr<const ClusterMap> old_map = cluster_.get_connection().get_map();
     for (const std::string& meta_name : cluster_.get_meta_names()) cluster_.get_host(meta_name).kill();
     const DiskSnapshot current_image = cluster_.get_host(name).get_disk().take_snapshot("/data");
     for (const DiskSnapshot* attached_image : {&image, &current_image}) {
@@ -197,7 +198,16 @@ Task<> BackupCheck::check_restore_beside_old_disk() {
       for (const std::string& meta_name : cluster_.get_meta_names()) cluster_.start_node(meta_name);
       co_await sleep_for(5s);
     }
+    // A group that has adopted the disk's term recovers as after an override, and waits for the targets
+    // again.
+    co_await recover_storage_servers();
     CO_ASSERT_OK(co_await cluster_.wait_until_ready()) << "no convergence after the removal of an old disk";
+    // recover_storage_servers() must not hide a running server that could not register again.
+    for (const TargetInfo& target : old_map->targets) {
+      if (target.state != TargetState::kUp) continue;
+      EXPECT_FALSE(cluster_.get_connection().get_map()->find_target(target.id)->is_declared_lost)
+          << "no convergence of target " << to_integer(target.id) << " after the removal of an old disk";
+    }
   }
   CO_ASSERT_ASSIGN(const auto client,
                    co_await Client::connect({.connection = cluster_.get_connection_options()}));

@@ -66,6 +66,32 @@ Task<> wait_for_turn(RequestScheduler& scheduler, MethodId method, uint32_t user
   ++started_count;
 }
 
+Task<> send_requests(RequestScheduler& scheduler, Duration interval) {
+  uint64_t started_count = 0;
+  TaskGroup requests;
+  while (true) {
+    requests.spawn(wait_for_turn(scheduler, CreateRequest::kMethod, kRunawayUserId, 1, started_count));
+    co_await sleep_for(interval);
+  }
+}
+
+Task<uint64_t> count_scan_steps(Duration request_interval) {
+  RequestScheduler scheduler;
+  uint64_t step_count = 0;
+  TaskGroup tasks;
+  tasks.spawn(send_requests(scheduler, request_interval));
+  tasks.spawn(repeat_scan_step(scheduler, step_count));
+  co_await sleep_for(10ms);
+  co_return step_count;
+}
+
+Task<> check_scan_beside_backlog() {
+  const uint64_t light_step_count = co_await count_scan_steps(5ms);
+  const uint64_t busy_step_count = co_await count_scan_steps(1us);
+  EXPECT_LT(busy_step_count, light_step_count / 3) << "scan does not yield to a backlog";
+  EXPECT_GT(busy_step_count, light_step_count / 10) << "starved scan";
+}
+
 // Each client of the burst has one waiting request, so equal shares for clients give the order of arrival.
 Task<> check_reader_beside_burst() {
   constexpr uint64_t kClientCount = 4000;
@@ -110,6 +136,7 @@ class FairnessCheck {
     get_hooks().has_injected_fault = true;
     CO_ASSERT_OK(co_await cluster_.start());
     co_await check_scan_pacing();
+    co_await check_scan_beside_backlog();
     co_await check_reader_beside_burst();
     co_await check_metadata_queue();
     co_await check_disk_queue();

@@ -6,6 +6,7 @@
 
 #include "admin/cluster_admin.h"
 #include "client/namespace/tree_walk.h"
+#include "simulation/cluster/fold_check.h"
 #include "simulation/cluster/full_cluster_check.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
@@ -29,8 +30,9 @@ class FinalChecker {
                                                         : &FinalChecker::check_fault_tolerance;
     for (const Step step :
          {&FinalChecker::scrub_targets, &FinalChecker::wait_for_convergence, &FinalChecker::check_losses,
-          &FinalChecker::check_workloads, &FinalChecker::resolve_losses, &FinalChecker::check_layouts,
-          &FinalChecker::check_invariants, &FinalChecker::check_reservations, last_step}) {
+          &FinalChecker::check_workloads, &FinalChecker::resolve_losses, &FinalChecker::check_some_folds,
+          &FinalChecker::check_layouts, &FinalChecker::check_invariants, &FinalChecker::check_reservations,
+          last_step}) {
       if (!testing::Test::HasFailure()) co_await (this->*step)();
     }
   }
@@ -164,6 +166,12 @@ class FinalChecker {
       CO_ASSERT_LT(get_time(), deadline)
           << "no convergence: " << lost_files_.begin()->second.path << " stays lost";
     }
+  }
+
+  Task<> check_some_folds() {
+    if (!draw_boolean(0.1)) co_return;
+    co_await check_folds(client_);
+    co_await wait_for_convergence();
   }
 
   Task<> check_layout(const TreeEntry& entry) {

@@ -14,6 +14,7 @@
 #include "protocol/change_log.h"
 #include "simulation/cluster/backup_check.h"
 #include "simulation/cluster/damaged_save_check.h"
+#include "simulation/cluster/discovery_check.h"
 #include "simulation/cluster/earlier_contents_check.h"
 #include "simulation/cluster/failover_check.h"
 #include "simulation/cluster/fairness_check.h"
@@ -27,7 +28,10 @@
 #include "simulation/cluster/override_check.h"
 #include "simulation/cluster/placement_check.h"
 #include "simulation/cluster/power_cut_check.h"
+#include "simulation/cluster/rebalancing_check.h"
+#include "simulation/cluster/repair_order_check.h"
 #include "simulation/cluster/rotating_disk_check.h"
+#include "simulation/cluster/silent_session_check.h"
 #include "simulation/cluster/trash_workload.h"
 #include "simulation/cluster/upgrade_check.h"
 #include "simulation/cluster/user_redundancy_check.h"
@@ -102,7 +106,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
                              make_quota_workload(scenario),
                              make_owner_quota_workload(),
                              make_tree_workload(cluster),
-                             make_trash_workload(),
+                             make_trash_workload(scenario),
                              make_overlap_workload(scenario),
                              make_strided_workload(scenario)};
   std::vector<Workload*> workloads = {&files};
@@ -144,6 +148,8 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
     co_await check_lost_grant(cluster, *client);
   if (!get_hooks().has_injected_fault && !scenario.should_delete_all_files && draw_boolean(0.3))
     co_await check_idle_client(cluster, *client, scenario);
+  if (!get_hooks().has_injected_fault && !scenario.should_delete_all_files)
+    co_await check_silent_session(cluster, scenario);
   increment_counter("virtual milliseconds", simulator.get_scheduler().get_time() / 1ms);
 }
 
@@ -155,6 +161,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   uint64_t seed_count = 1;
   uint32_t shard_count = 0;
   std::string required_fault_name;
+  bool should_check_discovery = false;
   bool should_check_failover = false;
   bool should_check_fairness = false;
   bool should_check_maintenance = false;
@@ -163,6 +170,8 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   bool should_check_override = false;
   bool should_check_placement = false;
   bool should_check_power_cut = false;
+  bool should_check_rebalancing = false;
+  bool should_check_repair_order = false;
   bool should_check_rotating_disks = false;
   bool should_check_upgrade = false;
   bool should_run_mounts = false;
@@ -172,6 +181,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   parser.add_option("--bug", ridge::get_hooks().planted_bug_name, "Plants this bug");
   parser.add_option("--fault", required_fault_name, "Makes about half of the faults this kind");
   parser.add_option("--shard-count", shard_count, "Replaces the scenario's shard count");
+  parser.add_flag("--discovery", should_check_discovery, "Runs only the check of root group discovery");
   parser.add_flag("--failover", should_check_failover, "Runs only the check of stalls during a failure");
   parser.add_flag("--fairness", should_check_fairness,
                   "Runs only that check, or with --mounts caps their users");
@@ -181,6 +191,9 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   parser.add_flag("--override", should_check_override, "Runs only the check of overridden shards");
   parser.add_flag("--placement", should_check_placement, "Runs only the check of pools and placement groups");
   parser.add_flag("--power-cut", should_check_power_cut, "Runs only the check of a power cut");
+  parser.add_flag("--rebalancing", should_check_rebalancing,
+                  "Runs only the check of rebalancing in an outage");
+  parser.add_flag("--repair-order", should_check_repair_order, "Runs only the check of the order of repairs");
   parser.add_flag("--rotating", should_check_rotating_disks, "Runs only the check of rotating disks");
   parser.add_flag("--upgrade", should_check_upgrade, "Runs only the check of a rolling upgrade");
   parser.add_flag("--mounts", should_run_mounts,
@@ -196,6 +209,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
     setitimer(ITIMER_VIRTUAL, &ridge::kSeedCpuLimit, nullptr);
     const uint64_t trace_hash = ridge::run_simulation(
         [&](ridge::Simulator& simulator) {
+          if (should_check_discovery) return ridge::check_discovery(simulator);
           if (should_check_failover) return ridge::check_failover(simulator);
           if (should_check_maintenance) return ridge::check_maintenance(simulator);
           if (should_run_mounts)
@@ -205,6 +219,8 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
           if (should_check_override) return ridge::check_override(simulator);
           if (should_check_placement) return ridge::check_pools_and_groups(simulator);
           if (should_check_power_cut) return ridge::check_power_cut(simulator);
+          if (should_check_rebalancing) return ridge::check_rebalancing(simulator);
+          if (should_check_repair_order) return ridge::check_repair_order(simulator);
           if (should_check_rotating_disks) return ridge::check_rotating_disks(simulator);
           if (should_check_upgrade) return ridge::check_upgrade(simulator);
           return ridge::run_scenario(simulator, required_fault_name, is_page_cache_only, shard_count,

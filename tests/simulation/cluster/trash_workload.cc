@@ -19,6 +19,7 @@ namespace {
 
 constexpr uint32_t kLimitedUserId = 6000;
 constexpr size_t kMaxTreeCount = 12;
+constexpr uint64_t kMaxSmallTargetBytes = 4 * kMiB;
 
 void expect_removal(const std::string& path, const Status& status) { EXPECT_OK(status) << path; }
 
@@ -38,6 +39,8 @@ Task<Status> apply_action(Client& client, TrashAction action, std::string path) 
 
 class TrashWorkload final : public Workload {
  public:
+  explicit TrashWorkload(const Scenario& scenario) : scenario_(scenario) {}
+
   Task<Status> create_files(Client& client) override {
     RIDGE_CO_ASSIGN(root_id_, co_await create_directory(client, "trash", Policy{2}));
     ShardCaller& caller = client.get_shard_caller();
@@ -69,7 +72,8 @@ class TrashWorkload final : public Workload {
       const Result<InodeReply> file = co_await resolve_path(client.get_namespace(), {}, path);
       if (file.has_error_code(ErrorCode::kNotFound) &&
           get_hooks().counters.contains("branch: trash purged for space")) {
-        EXPECT_TRUE(get_hooks().counters.contains("fault: full-disk")) << "data loss in the trash: " << path;
+        EXPECT_TRUE(get_hooks().counters.contains("fault: full-disk") || has_exceeded_trash_limit())
+            << "data loss in the trash: " << path;
         continue;
       }
       CO_ASSERT_OK(file) << "data loss in the trash: " << path;
@@ -99,6 +103,13 @@ class TrashWorkload final : public Workload {
   }
 
  private:
+  // The trash can store a tenth of the pool only if the targets are small and it also receives the files of
+  // the other workloads. In any other run, a purge for the limit is a bug.
+  bool has_exceeded_trash_limit() const {
+    return scenario_.cluster.has_trash && scenario_.cluster.target.capacity_bytes <= kMaxSmallTargetBytes &&
+           get_hooks().counters.contains("branch: trash over its limit");
+  }
+
   Task<Status> remove_and_restore_tree(Client& client) {
     NamespaceClient& names = client.get_namespace();
     const std::string name = fmt::format("tree-{}", tree_count_++);
@@ -141,6 +152,7 @@ class TrashWorkload final : public Workload {
     co_return {};
   }
 
+  const Scenario& scenario_;
   InodeId root_id_{};
   size_t tree_count_ = 0;
   std::map<std::string, InodeId> removed_file_ids_;  // By the name of the tree.
@@ -152,6 +164,8 @@ Task<Status> purge_trash(Client& client, std::string path) {
   return apply_action(client, TrashAction::kPurge, std::move(path));
 }
 
-std::unique_ptr<Workload> make_trash_workload() { return std::make_unique<TrashWorkload>(); }
+std::unique_ptr<Workload> make_trash_workload(const Scenario& scenario) {
+  return std::make_unique<TrashWorkload>(scenario);
+}
 
 }  // namespace ridge

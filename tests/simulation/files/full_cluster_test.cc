@@ -202,6 +202,38 @@ SIMULATION_TEST_F(FullCluster, WritersWaitForRebalancingIfOneDomainHasAllFreeSpa
   co_await expect_protection();
 }
 
+// The first copies of the stale files are on the new server, which then has all free space.
+SIMULATION_TEST_F(FullCluster, ResyncWaitsForRebalancingIfOneDomainHasAllFreeSpace) {
+  co_await start_cluster({.meta_count = 1,
+                          .storage_count = 2,
+                          .shard_count = 1,
+                          .meta = {.files = {.rebalance_interval = 1h}},
+                          .target = {.capacity_bytes = kCapacity}});
+  co_await fill_cluster(kTwoMirrors);
+  co_await set_paused(true);
+  cluster->start_node("storage-2");
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  for (const TestFile& file : co_await put_files(2, 1'000'000, kOneMirror, "large")) {
+    CO_ASSERT_OK(co_await add_mirror(file));
+    files.push_back(file);
+  }
+  co_await sleep_for(1min);
+  co_await expect_protection();
+}
+
+// Two servers become full, which makes folds due. Those need space on all three.
+SIMULATION_TEST_F(FullCluster, FoldThatDoesNotFitLeavesItsFileProtected) {
+  co_await start_small_cluster(3);
+  files = co_await put_files(45, kFileSize, kThreeMirrors);
+  for (TestFile& file : std::span(files).first(6)) co_await write_range(file, 0, kFileSize / 10);
+  co_await expect_protection();
+  for (const char* name : {"storage-1", "storage-2"})
+    cluster->get_host(name).get_disk().set_conditions({.capacity_bytes = kCapacity / 2});
+  co_await sleep_for(30s);
+  co_await expect_protection();
+  for (const TestFile& file : files) EXPECT_TRUE((co_await describe_layout(file)).is_protected) << file.name;
+}
+
 SIMULATION_TEST_F(FullCluster, DISABLED_WritersWaitForRebalancingToAVerySlowDisk) {
   co_await start_small_cluster(3);
   const size_t file_count = co_await fill_cluster(kTwoMirrors);

@@ -6,6 +6,7 @@
 #include "backup/create.h"
 #include "client/client.h"
 #include "layout/pools.h"
+#include "storage/space_budget.h"
 #include "support/simulated_cluster.h"
 
 namespace ridge {
@@ -16,7 +17,7 @@ constexpr uint32_t kPoolSize = 4;
 // The default pool, storage-0 to storage-3, has rotating disks.
 class Pools {
  protected:
-  Task<> start(uint64_t disk_capacity_bytes = kGiB) {
+  Task<> start(uint64_t disk_capacity_bytes = kGiB, uint64_t disk_index_bytes = 0) {
     cluster.emplace(get_simulator(),
                     SimulatedClusterOptions{.meta_count = 1,
                                             .storage_count = 2 * kPoolSize,
@@ -27,7 +28,9 @@ class Pools {
       const bool is_rotational = index < kPoolSize;
       options.pool_name = is_rotational ? "disk" : "flash";
       options.targets.front().is_rotational = is_rotational;
-      if (is_rotational) options.targets.front().capacity_bytes = disk_capacity_bytes;
+      if (!is_rotational) continue;
+      options.targets.front().capacity_bytes = disk_capacity_bytes;
+      options.targets.front().max_index_bytes = disk_index_bytes;
     }
     CO_ASSERT_OK(co_await cluster->start());
     CO_ASSERT_ASSIGN(client, co_await Client::connect({.connection = cluster->get_connection_options()}));
@@ -35,6 +38,43 @@ class Pools {
 
   Task<Result<Attributes>> write_file(std::string name, Policy policy) {
     return client->put_file({}, Link{kRootInode, std::move(name)}, ByteChain(contents), {.policy = policy});
+  }
+
+  // Calls `add_file`, which needs four blobs on the disks, during a pause until it fails. Ten times the index
+  // limit would suffice for fewer than kMaxFileCount files.
+  Task<> test_index_reservation(std::function<Task<Status>(std::string)> add_file) {
+    constexpr uint64_t kEntryLimit = storage::kMinIndexSize / 35;
+    constexpr uint64_t kMaxFileCount = 12 * kEntryLimit;
+    co_await start(kGiB, storage::kMinIndexSize);
+    co_await sleep_for(5s);
+    CO_ASSERT_OK(co_await set_resync_paused(client->get_connection(), true));
+    Status status;
+    uint64_t file_count = 0;
+    for (; status && file_count < kMaxFileCount; co_await sleep_for(10ms))
+      status = co_await add_file(std::to_string(file_count++));
+    EXPECT_ERROR(status, ErrorCode::kNoSpace);
+    EXPECT_GT(file_count, kEntryLimit);
+    CO_ASSERT_OK(co_await set_resync_paused(client->get_connection(), false));
+    CO_ASSERT_ASSIGN(const WaitResult wait, co_await wait_for_resync(client->get_connection()));
+    EXPECT_EQ(wait.outcome, WaitOutcome::kProtected);
+  }
+
+  Task<Status> write_tiny_file(std::string name) {
+    const Policy policy{.data_mirror_count = 5,
+                        .pool_ids = {flash, kDefaultPool, kDefaultPool, kDefaultPool, kDefaultPool}};
+    RIDGE_CO_TRY(
+        co_await client->put_file({}, Link{kRootInode, name}, contents.slice(0, 10), {.policy = policy}));
+    co_return {};
+  }
+
+  Task<Status> extend_tiny_file(std::string name) {
+    const Policy policy{.pool_ids = {flash}};
+    RIDGE_CO_ASSIGN(
+        const Attributes file,
+        co_await client->put_file({}, Link{kRootInode, name}, contents.slice(0, 10), {.policy = policy}));
+    FileAdmin admin(client->get_shard_caller(), {});
+    RIDGE_CO_TRY(co_await admin.extend_mirrors(file.inode_id, {.count = 4, .pool_id = kDefaultPool}));
+    co_return {};
   }
 
   const PoolId flash = derive_pool_id("flash");
@@ -92,6 +132,14 @@ SIMULATION_TEST_F(Pools, SpaceForADelayedMirrorIsReservedInItsPool) {
   CO_ASSERT_OK(co_await set_resync_paused(client->get_connection(), false));
   CO_ASSERT_ASSIGN(const WaitResult wait, co_await wait_for_resync(client->get_connection()));
   EXPECT_EQ(wait.outcome, WaitOutcome::kProtected);
+}
+
+SIMULATION_TEST_F(Pools, IndexEntriesAreReservedForWrites) {
+  return test_index_reservation([this](std::string name) { return write_tiny_file(std::move(name)); });
+}
+
+SIMULATION_TEST_F(Pools, IndexEntriesAreReservedForNewMirrors) {
+  return test_index_reservation([this](std::string name) { return extend_tiny_file(std::move(name)); });
 }
 
 }  // namespace

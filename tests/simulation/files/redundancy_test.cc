@@ -1,5 +1,6 @@
 // Merges keep the redundancy that a chunk has, and resync restores all of it.
 
+#include "layout/pools.h"
 #include "simulation/files/file_cluster.h"
 #include "support/seeds.h"
 
@@ -7,6 +8,7 @@ namespace ridge {
 namespace {
 
 constexpr Policy kWideParity{.geometry = {4, 2}};
+constexpr Policy kImmediateMirrorsWithParity{2, {2, 1}, SyncMode::kImmediate};
 constexpr size_t kProtectedSize = 2'000'000;
 constexpr std::array kFailedServerNames{"storage-3", "storage-4", "storage-5"};
 
@@ -59,6 +61,30 @@ class Redundancy : public FileCluster {
       cluster->start_node(name);
       co_await sleep_for(10s);
     }
+  }
+
+  // For four or five domains, on which the six units of a file have a fault tolerance of 1 or 2.
+  Task<std::vector<TestFile>> put_files_with_shared_domains() {
+    std::vector<TestFile> files = co_await put_files(24, 200'000, kImmediateMirrorsWithParity);
+    EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+    EXPECT_GT(std::ranges::count(co_await list_fault_tolerances(files), 2), 0);
+    co_return files;
+  }
+
+  Task<std::vector<uint32_t>> list_fault_tolerances(const std::vector<TestFile>& files) {
+    std::vector<uint32_t> tolerances;
+    tolerances.reserve(files.size());
+    for (const TestFile& file : files) tolerances.push_back((co_await describe_layout(file)).fault_tolerance);
+    co_return tolerances;
+  }
+
+  Task<> expect_fault_tolerances(const std::vector<TestFile>& files, std::vector<uint32_t> min_tolerances) {
+    EXPECT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+    const std::vector<uint32_t> tolerances = co_await list_fault_tolerances(files);
+    for (size_t index = 0; index < files.size(); ++index)
+      EXPECT_GE(tolerances[index], min_tolerances[index]) << files[index].name;
+    co_await expect_contents(files);
+    co_await expect_clean_check();
   }
 
   Task<> test_pause(Policy policy) {
@@ -139,6 +165,73 @@ SIMULATION_TEST_F(Redundancy, RebalancingLeavesFilesProtected) {
     EXPECT_FALSE(get_queue_class(report.layout)) << "target " << id;
   }
   EXPECT_GT(moved_bytes, 0);
+}
+
+SIMULATION_TEST_F(Redundancy, FoldKeepsTheFaultTolerance) {
+  co_await start_servers(4);
+  std::vector<TestFile> files = co_await put_files_with_shared_domains();
+  const std::vector<uint32_t> tolerances = co_await list_fault_tolerances(files);
+  const uint64_t written_bytes = (co_await get_counters()).statistics.written_bytes;
+  for (TestFile& file : files) co_await truncate_file(file, 60'000);
+  co_await expect_fault_tolerances(files, tolerances);
+  EXPECT_EQ((co_await get_counters()).statistics.written_bytes - written_bytes, files.size() * 3 * 60'000);
+}
+
+// Each record has four units in four domains. Their merge would have six.
+SIMULATION_TEST_F(Redundancy, MergeIntoWiderStripesWaitsForTheLayerBound) {
+  co_await start_cluster({.meta_count = 1, .storage_count = 4, .shard_count = 1});
+  TestFile file = co_await put_file("file", 1000, kImmediateMirrorsWithParity);
+  for (int index = 0; index < 60; ++index) co_await write_range(file, file.contents.size(), 1000);
+  co_await expect_fault_tolerances({file}, {3});
+  for (int index = 0; index < 80; ++index) co_await write_range(file, file.contents.size(), 1000);
+  co_await expect_fault_tolerances({file}, {2});
+  EXPECT_GT((co_await get_counters()).statistics.written_bytes, 0);
+}
+
+SIMULATION_TEST_F(Redundancy, DrainKeepsTheFaultTolerance) {
+  co_await start_servers(5);
+  const std::vector<TestFile> files = co_await put_files_with_shared_domains();
+  const std::vector<uint32_t> tolerances = co_await list_fault_tolerances(files);
+  co_await change_server("storage-4", ServerAction::kDrain);
+  EXPECT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected);
+  co_await expect_fault_tolerances(files, tolerances);
+}
+
+SIMULATION_TEST_F(Redundancy, ConversionKeepsTheFaultTolerance) {
+  co_await start_servers(4);
+  for (int index = 4; index < 8; ++index) {
+    const std::string name = fmt::format("storage-{}", index);
+    cluster->get_storage_options(name).pool_name = "new";
+    cluster->start_node(name);
+  }
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  co_await sleep_for(5s);
+  Policy policy = kImmediateMirrorsWithParity;
+  policy.pool_ids = {derive_pool_id("new")};
+  const std::vector<TestFile> files = co_await put_files_with_shared_domains();
+  const std::vector<uint32_t> tolerances = co_await list_fault_tolerances(files);
+  for (const TestFile& file : files) EXPECT_OK(co_await admin->convert_mirrors(file.id, policy));
+  co_await expect_fault_tolerances(files, tolerances);
+}
+
+// An assigned domain refuses its units before the map shows that it is full.
+SIMULATION_TEST_F(Redundancy, FoldIsRefusedIfAFailoverLowersTheFaultTolerance) {
+  co_await start_servers(4);
+  std::vector<TestFile> files = co_await put_files_with_shared_domains();
+  const std::vector<uint32_t> tolerances = co_await list_fault_tolerances(files);
+  cluster->get_host("storage-3").get_disk().set_conditions({.capacity_bytes = 0});
+  for (TestFile& file : files) {
+    CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, file.name, O_WRONLY));
+    // These calls may report the failure of the fold, after they have changed the size.
+    std::ignore = co_await handle.truncate(60'000);
+    std::ignore = co_await handle.close();
+    file.contents.resize(60'000);
+  }
+  co_await sleep_for(5s);
+  EXPECT_THAT(co_await list_fault_tolerances(files), testing::Pointwise(testing::Ge(), tolerances));
+  cluster->get_host("storage-3").get_disk().set_conditions({});
+  co_await sleep_for(1min);
+  co_await expect_fault_tolerances(files, tolerances);
 }
 
 // Six units share three domains, and nothing is left to do while the other servers are failed.

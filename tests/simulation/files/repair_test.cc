@@ -404,11 +404,41 @@ SIMULATION_TEST_F(Rebalancing, NeverLowersAFaultTolerance) {
     EXPECT_EQ((co_await admin->describe_layout(file.id)).value().fault_tolerance, 3);
 }
 
+SIMULATION_TEST_F(Rebalancing, AMoveOfADegradedChunkStaysInItsPlacementGroup) {
+  co_await start_cluster({.storage_count = 8,
+                          .shard_count = 1,
+                          .meta = {.root = {.placement_group_size = 4},
+                                   .files = {.rebalance_interval = 0s, .max_job_count = 0}}});
+  const TestFile file = (co_await put_files(1, 16 * kKiB, {2, {}, SyncMode::kImmediate})).front();
+  CO_ASSERT_ASSIGN(const LayoutReport old_report, co_await admin->describe_layout(file.id));
+  const std::string source_name = old_report.mirrors.front().server_names.front();
+  const std::string lost_name = old_report.mirrors.back().server_names.front();
+  co_await destroy_server(lost_name);
+  CO_ASSERT_OK(co_await get_connection().refresh_map());
+  const ClusterMap map = *get_connection().get_map();
+  const TargetInfo& source = *std::ranges::find(
+      map.targets, source_name, [&](const TargetInfo& target) { return get_server_name(map, target.id); });
+  const TargetInfo& destination = *std::ranges::find_if(map.targets, [&](const TargetInfo& target) {
+    return target.group_id == source.group_id && target.id != source.id && is_target_writable(target);
+  });
+  EvacuateTargetRequest request{.target_id = source.id, .max_bytes = kMiB, .map_epoch = map.epoch};
+  for (const TargetInfo& target : map.targets) {
+    if (target.id != destination.id) request.excluded_target_ids.push_back(target.id);
+  }
+  CO_ASSERT_OK(co_await get_connection().call_shard(get_shard_id(file.id), request));
+  CO_ASSERT_ASSIGN(const LayoutReport report, co_await admin->describe_layout(file.id));
+  EXPECT_THAT(report.mirrors.front().server_names,
+              testing::ElementsAre(get_server_name(map, destination.id)));
+  EXPECT_THAT(report.mirrors.back().server_names, testing::ElementsAre(lost_name));
+}
+
 SIMULATION_TEST_F(Rebalancing, MovesOfALostFileAreNoBacklog) {
   co_await start_cluster({.storage_count = 4, .meta = {.files = {.rebalance_interval = 0s}}});
   std::vector<TestFile> files = co_await put_files(100, 16 * kKiB, kOneMirror);
   for (TestFile& file : files) co_await write_range(file, 64 * kMiB, 16 * kKiB);
-  co_await destroy_server("storage-0");
+  // The client's write set may omit any one server.
+  CO_ASSERT_ASSIGN(const LayoutReport report, co_await admin->describe_layout(files.front().id));
+  co_await destroy_server(report.mirrors.front().server_names.front());
   CO_ASSERT_EQ(co_await wait_for_repair(), WaitOutcome::kLost);
   for (int index = 4; index < 8; ++index) cluster->start_node(fmt::format("storage-{}", index));
   co_await sleep_for(30s);

@@ -246,14 +246,21 @@ SIMULATION_TEST_F(Resync, WritersGoFirstOnSlowDisksUntilTheQueueIsOld) {
   int round = 0;
   for (; get_time() < start_time + 8s; ++round)
     co_await put_files(40, 5000, kTwoMirrors, fmt::format("{}-", round));
-  ShardStatus status = co_await get_counters();
+  const ShardStatus status = co_await get_counters();
   EXPECT_GT(status.counts.stale_file_count, status.counts.file_count / 2);
   EXPECT_LT(status.counts.stale_file_count, status.counts.file_count * 3 / 4);
 
-  for (; get_time() < start_time + 40s; ++round)
+  // The age includes the time of the oldest file's task, so single samples vary by several seconds.
+  std::vector<Duration> queue_ages;
+  for (; get_time() < start_time + 80s; ++round) {
     co_await put_files(40, 5000, kTwoMirrors, fmt::format("{}-", round));
-  status = co_await get_counters();
-  EXPECT_LT(status.oldest_queue_age, 12s);
+    if (get_time() > start_time + 20s) queue_ages.push_back((co_await get_counters()).oldest_queue_age);
+  }
+  std::ranges::sort(queue_ages);
+  const Duration median_queue_age = queue_ages.at(queue_ages.size() / 2);
+  EXPECT_GT(median_queue_age, 10s);
+  EXPECT_LT(median_queue_age, 12s);
+  EXPECT_LT(queue_ages.back(), 15s);
   co_await sleep_for(3s);
   EXPECT_EQ((co_await get_status()).counts.stale_file_count, 0);
 }

@@ -8,6 +8,11 @@ namespace {
 constexpr Duration kWatchdogPollInterval = 20ms;
 
 Task<Result<CachedAttributes>> make_helper_calls(Thread& thread, const std::string& path, PathAccess access) {
+  if (access == PathAccess::kRename) {
+    RIDGE_CO_TRY(co_await thread.rename(fmt::format("{}/{}", path, kRenameSourcePath),
+                                        fmt::format("{}/{}", path, kRenameTargetPath)));
+    co_return CachedAttributes();
+  }
   std::optional<uint64_t> end_offset;
   const int open_count = access == PathAccess::kLookUp ? 0 : access == PathAccess::kWriteBackAndOpen ? 2 : 1;
   for (int index = 0; index < open_count; ++index) {

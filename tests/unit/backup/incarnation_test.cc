@@ -77,6 +77,13 @@ struct Incarnations : RestoreTest {
     CO_ASSERT_OK(co_await file.close());
   }
 
+  Task<> save_without_sync(std::string path, std::map<std::string, OpenFile>& handles) {
+    CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, path, O_WRONLY | O_CREAT));
+    CO_ASSERT_OK(co_await handle.append(Bytes::copy_from("unsynced")));
+    co_await handle.flush();
+    handles.emplace(path, std::move(handle));
+  }
+
   DiskSnapshot copy_disk(const std::string& name) {
     cluster.get_host(name).kill();
     return cluster.get_host(name).get_disk().take_snapshot("/data");
@@ -986,6 +993,41 @@ SIMULATION_TEST_F(Incarnations, OpenFileReadsTheSavesAfterARestore) {
   co_await write_in_place(file.inode_id, "new2");
   CO_ASSERT_ASSIGN(const ByteChain data, co_await handle.read(0, 4));
   EXPECT_EQ(data.to_string(), "new2");
+}
+
+SIMULATION_TEST_F(Incarnations, OpenFileHasTheRestoredSize) {
+  co_await start_cluster();
+  CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/file", "old"));
+  co_await back_up("/backups/1");
+  const std::unique_ptr<Client> old_client = std::move(client);
+  CO_ASSERT_ASSIGN(OpenFile handle, co_await old_client->open_file({}, file.inode_id, O_RDWR));
+  CO_ASSERT_OK(co_await handle.append(Bytes::copy_from(" and discarded")));
+  CO_ASSERT_OK(co_await handle.sync());
+  co_await restore({"/backups/1"});
+  CO_ASSERT_ASSIGN(const OpenFile new_handle, co_await old_client->open_file({}, file.inode_id, O_RDONLY));
+  EXPECT_EQ(new_handle.get_cached_attributes().size, 3);
+  EXPECT_EQ(handle.get_cached_attributes().size, 3);
+}
+
+SIMULATION_TEST_F(Incarnations, SyncReportsTheWritesThatARestoreHasUndone) {
+  co_await start_cluster();
+  std::unique_ptr<Client> old_client;  // It outlives the handles.
+  std::map<std::string, OpenFile> handles;
+  for (const char* path : {"/undone", "/written-by-owner", "/written-by-other"})
+    CO_ASSERT_OK(co_await put_file(path, "old"));
+  co_await save_without_sync("/kept", handles);
+  co_await back_up("/backups/1");
+  for (const char* path : {"/undone", "/written-by-owner", "/written-by-other", "/created"})
+    co_await save_without_sync(path, handles);
+  old_client = std::move(client);
+  co_await restore({"/backups/1"});
+  CO_ASSERT_OK(co_await handles.at("/written-by-owner").write(0, Bytes::copy_from("new")));
+  for (const char* path : {"/written-by-other", "/kept"})
+    co_await write_in_place(handles.at(path).get_inode_id(), "new");
+  for (const char* path : {"/undone", "/written-by-owner", "/written-by-other"})
+    EXPECT_TRUE((co_await handles.at(path).sync()).has_error_code(ErrorCode::kDataUnavailable)) << path;
+  EXPECT_TRUE((co_await handles.at("/created").sync()).has_error_code(ErrorCode::kStaleHandle));
+  EXPECT_OK(co_await handles.at("/kept").sync());
 }
 
 SIMULATION_TEST_F(Incarnations, RestoreRepeatsNoScrubOrReconcileSequence) {

@@ -455,6 +455,42 @@ SIMULATION_TEST_F(Sessions, LockSurvivesFailoverAndEndsWithItsSession) {
   EXPECT_TRUE(co_await wait_until([&] { return is_acquired; }, 2 * kSessionTimeout));
 }
 
+SIMULATION_TEST_F(Sessions, SilentSessionExpiresAcrossRepeatedFailovers) {
+  CO_ASSERT_OK(co_await start());
+  const InodeId file_id = co_await create_file(kRootInode, "file");
+  std::unique_ptr<TestClient> holder = co_await connect_client();
+  CO_ASSERT_OK(co_await holder->names.lookup(kRoot, kRootInode, "file", kKeepOpen));
+  CO_ASSERT_OK(co_await holder->names.set_lock(kRoot, file_id, kExclusiveLock));
+  holder.reset();
+  bool is_acquired = false;
+  TaskGroup waiters;
+  waiters.spawn(acquire_lock(*names, file_id, is_acquired));
+  const TimePoint start_time = get_time();
+  while (!is_acquired && get_time() < start_time + 3 * kSessionTimeout) {
+    co_await fail_over(kShard);
+    co_await wait_until([&] { return is_acquired; }, kSessionTimeout / 2);
+  }
+  EXPECT_TRUE(is_acquired);
+  EXPECT_GE(get_time() - start_time, kSessionTimeout);
+}
+
+SIMULATION_TEST_F(Sessions, ContactDiscardsTheStoredSilence) {
+  CO_ASSERT_OK(co_await start());
+  const auto read_incarnation = [&](uint64_t sequence) {
+    return client->connection->call_shard(kShard, GetIncarnationRequest{make_request(sequence).header});
+  };
+  CreateRequest request = make_request(1);
+  request.open = kKeepOpen;
+  CO_ASSERT_OK(co_await send_request(request));
+  CO_ASSERT_ASSIGN(const GetIncarnationReply first, co_await read_incarnation(2));
+  for (uint64_t sequence = 3; sequence < 9; ++sequence) {
+    co_await fail_over(kShard);
+    co_await sleep_for(2 * kSessionTimeout / 3);
+    CO_ASSERT_ASSIGN(const GetIncarnationReply reply, co_await read_incarnation(sequence));
+    EXPECT_EQ(reply.incarnation, first.incarnation);
+  }
+}
+
 SIMULATION_TEST_F(Sessions, SharedLockIsReportedOnlyIfItsHolderAnswers) {
   constexpr FileLock kSharedLock{.mode = LockMode::kShared};
   CO_ASSERT_OK(co_await start());

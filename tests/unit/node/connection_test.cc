@@ -1,6 +1,7 @@
 #include "cluster/map_changes.h"
 #include "cluster_fixture.h"
 #include "protocol/relay_messages.h"
+#include "protocol/session_messages.h"
 
 namespace ridge {
 namespace {
@@ -24,6 +25,36 @@ SIMULATION_TEST_F(Connection, FailsOverFromAPausedKilledOrIsolatedLeader) {
     cluster->start_node(leader_name);
     CO_ASSERT_OK(co_await cluster->wait_until_ready());
     co_await sleep_for(20s);
+  }
+}
+
+SIMULATION_TEST_F(Connection, FirstCallToAShardConnectsOnlyToItsLeader) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 5, .thread_count = 2}));
+  co_await sleep_for(30s);
+  CO_ASSERT_ASSIGN(const auto connection,
+                   co_await ClusterConnection::connect(cluster->get_connection_options({})));
+  const size_t initial_count = connection->get_rpc_client().get_connection_count();
+  // The root group is on the other thread of each node.
+  EXPECT_OK(co_await connection->call_shard(ShardId{1}, GetMinimumIssueTimeRequest{}));
+  EXPECT_EQ(connection->get_rpc_client().get_connection_count(), initial_count + 1);
+}
+
+SIMULATION_TEST_F(Connection, FirstCallToAShardLeavesAFailedPreferredLeader) {
+  CO_ASSERT_OK(co_await start_cluster());
+  for (const auto inject_fault : {&SimulatedHost::pause, &SimulatedHost::kill, &SimulatedHost::crash}) {
+    co_await sleep_for(30s);
+    CO_ASSERT_ASSIGN(const auto connection,
+                     co_await ClusterConnection::connect(cluster->get_connection_options({})));
+    const std::string name = get_replica_addresses(get_map(), ShardId{1}).front().host;
+    (cluster->get_host(name).*inject_fault)();
+    // Virtual time, so this bound is a property of the protocol.
+    const auto reply =
+        co_await with_timeout(3s, connection->call_shard(ShardId{1}, GetMinimumIssueTimeRequest{}));
+    CO_ASSERT_TRUE(reply);
+    EXPECT_OK(*reply);
+    cluster->get_host(name).resume();
+    cluster->start_node(name);
+    CO_ASSERT_OK(co_await cluster->wait_until_ready());
   }
 }
 

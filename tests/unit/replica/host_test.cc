@@ -53,6 +53,31 @@ Task<> call_repeatedly(CounterCluster& cluster, int call_count) {
   for (int index = 0; index < call_count; ++index) co_await cluster.call_leader(kShard, kIncrement);
 }
 
+// Returns the time until each of `caller_count` callers has made `call_count` calls.
+Task<Duration> time_callers(CounterCluster& cluster, int caller_count, int call_count) {
+  const TimePoint start_time = get_time();
+  TaskGroup callers;
+  for (int index = 0; index < caller_count; ++index) callers.spawn(call_repeatedly(cluster, call_count));
+  co_await callers.join();
+  co_return get_time() - start_time;
+}
+
+Task<> start_pacing(CounterCluster& cluster) {
+  co_await time_callers(cluster, 4 * RoundPacer::kMinTransactionCount, 2);
+}
+
+SIMULATION_TEST_F(ReplicaHostTest, FewCallersAreNotPaced) {
+  constexpr int kCallCount = 50;
+  cluster.options.get_round_interval = [] { return 40ms; };
+  co_await start_cluster(3);
+  co_await start_pacing(cluster);
+  co_await sleep_for(RoundPacer::kPacingTime);
+  for (const int caller_count : {1, RoundPacer::kMinTransactionCount - 1}) {
+    const Duration elapsed_time = co_await time_callers(cluster, caller_count, kCallCount);
+    EXPECT_LT(elapsed_time, (kCallCount - 1) * RoundPacer::kMaxIntervalPerTransaction) << caller_count;
+  }
+}
+
 SIMULATION_TEST_F(ReplicaHostTest, RoundIntervalGrowsWithWaitingTransactions) {
   static constexpr Duration kHostInterval = 40ms;
   constexpr int kCallCount = 20;
@@ -61,12 +86,10 @@ SIMULATION_TEST_F(ReplicaHostTest, RoundIntervalGrowsWithWaitingTransactions) {
   co_await call_repeatedly(cluster, 1);
   for (const int caller_count : {1, 5, 50}) {
     const Duration interval = std::min(kHostInterval, caller_count * RoundPacer::kMaxIntervalPerTransaction);
-    const TimePoint start_time = get_time();
-    TaskGroup callers;
-    for (int index = 0; index < caller_count; ++index) callers.spawn(call_repeatedly(cluster, kCallCount));
-    co_await callers.join();
-    EXPECT_GE(get_time() - start_time, kCallCount * interval / 2) << caller_count;
-    EXPECT_LT(get_time() - start_time, kCallCount * interval * 2) << caller_count;
+    co_await start_pacing(cluster);
+    const Duration elapsed_time = co_await time_callers(cluster, caller_count, kCallCount);
+    EXPECT_GE(elapsed_time, kCallCount * interval / 2) << caller_count;
+    EXPECT_LT(elapsed_time, kCallCount * interval * 2) << caller_count;
   }
 }
 
@@ -74,7 +97,8 @@ SIMULATION_TEST_F(ReplicaHostTest, PacedRoundsCarryAllWaitingRequests) {
   static constexpr Duration kInterval = RoundPacer::kMaxIntervalPerTransaction;
   cluster.options.get_round_interval = [] { return kInterval; };
   co_await start_cluster(3);
-  uint64_t value = 1;
+  co_await start_pacing(cluster);
+  uint64_t value = co_await cluster.call_leader(kShard, {.amount = 0});
   for (const uint64_t amount : {0, 1}) {
     const TimePoint start_time = get_time();
     for (int index = 0; index < 50; ++index)

@@ -1,6 +1,7 @@
 // Clients update counters while nodes fail. RIDGE_SEED selects the first seed, and RIDGE_SEED_COUNT how many
 // run.
 
+#include "replica/round_pacer.h"
 #include "support/seeds.h"
 #include "unit/replica/counter_cluster.h"
 
@@ -18,7 +19,9 @@ class FaultRun {
     node_count_ = voter_count_ + draw_index(3);
     cluster_.stall_probability = draw_index(2) == 0 ? 0 : 0.3;
     co_await cluster_.start(node_count_, voter_count_, kGroupCount);
-    for (int index = 0; index < 6; ++index) clients_.spawn(run_client());
+    // Few clients would never start the pacing.
+    const int client_count = round_interval > 0s ? 4 * RoundPacer::kMinTransactionCount : 6;
+    for (int index = 0; index < client_count; ++index) clients_.spawn(run_client());
     co_await expect_convergence();
     for (int phase = 0; phase < 4 && !testing::Test::HasFailure(); ++phase) {
       co_await run_phase();

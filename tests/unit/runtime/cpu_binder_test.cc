@@ -32,7 +32,8 @@ SIMULATION_TEST(CpuBinding, BindsOnlyTheCallingThreadUntilItsTimeout) {
   CpuBinder binder;
   binder.bind_thread();
   EXPECT_EQ(count_thread_cpus(), 1);
-  EXPECT_EQ(count_cpus_of_new_thread(), cpu_count);
+  // ThreadSanitizer creates threads without the process's default attributes.
+  if (!__has_feature(thread_sanitizer)) EXPECT_EQ(count_cpus_of_new_thread(), cpu_count);
   co_await sleep_for(CpuBinder::kBoundTime + CpuBinder::kUnboundTime / 2);
   binder.bind_thread();
   EXPECT_EQ(count_thread_cpus(), cpu_count);

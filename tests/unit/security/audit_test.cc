@@ -59,6 +59,21 @@ SIMULATION_TEST_F(Audit, RecordsTheResyncOfANosyncMirrorWhichOnlyTheOwnerMayRequ
   EXPECT_FALSE(records[1].error);
 }
 
+SIMULATION_TEST_F(Audit, RecordsASlowResyncOnce) {
+  CO_ASSERT_OK(co_await start());
+  FileAdmin owner_admin(owner->get_shard_caller(), {});
+  CO_ASSERT_OK(co_await owner_admin.change_mirrors(
+      private_id,
+      {.action = MirrorAction::kSetFlags, .mirror_id = MirrorId{2}, .flags = {.is_nosync = true}}));
+  CO_ASSERT_OK(co_await owner->put_file({}, private_link, Bytes::copy_from("new contents")));
+  for (const std::string& name : cluster.get_storage_names())
+    cluster.get_host(name).get_disk().set_conditions({.latency = {3s, 3s}});
+  const TimePoint start_time = get_time();
+  EXPECT_OK(co_await owner_admin.resync_mirrors(private_id, std::vector{MirrorId{2}}));
+  EXPECT_GT(get_time() - start_time, 3s) << "the request was not repeated";
+  EXPECT_EQ((co_await list_audit_records("mirror resync")).size(), 1U);
+}
+
 SIMULATION_TEST_F(Audit, RecordsPoliciesRestoresAndAdministrativeCommands) {
   CO_ASSERT_OK(co_await start());
   EXPECT_ERROR(co_await FileAdmin(owner->get_shard_caller(), {}).restore_file(private_id),

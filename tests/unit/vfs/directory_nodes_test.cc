@@ -58,6 +58,24 @@ TEST_F(DirectoryNodesTest, ReusesAMovingNodeOnlyOnceTheMoveIsFinished) {
   EXPECT_EQ(nodes_.add_reference({new_parent_id_, "d"}, kMovedInode), node_id_);
 }
 
+TEST_F(DirectoryNodesTest, HasBothParentsAsAncestorsUntilTheMoveIsFinished) {
+  const NodeId child_id = nodes_.add_reference({node_id_, "child"}, make_inode_id(ShardId{2}, 8));
+  nodes_.begin_move(node_id_, {new_parent_id_, "d"});
+  EXPECT_TRUE(nodes_.is_ancestor(old_parent_id_, child_id));
+  EXPECT_TRUE(nodes_.is_ancestor(new_parent_id_, child_id));
+  nodes_.finish_move(node_id_);
+  EXPECT_FALSE(nodes_.is_ancestor(old_parent_id_, child_id));
+  EXPECT_TRUE(nodes_.is_ancestor(new_parent_id_, child_id));
+}
+
+TEST_F(DirectoryNodesTest, MovesANodeAgainAfterACancelledMove) {
+  nodes_.begin_move(node_id_, {new_parent_id_, "e"});
+  nodes_.cancel_move(node_id_);
+  EXPECT_EQ(nodes_.find_node({old_parent_id_, "d"}), node_id_);
+  EXPECT_FALSE(nodes_.is_ancestor(new_parent_id_, node_id_));
+  EXPECT_EQ(nodes_.find_movable_node(new_parent_id_, kMovedInode), node_id_);
+}
+
 TEST_F(DirectoryNodesTest, ReplacesOnlyABusyLeafAndOnlyWithAliases) {
   const auto look_up_while_busy = [&](NodeId node_id, const NodeLink& link) {
     const auto tracking = nodes_.track_request(node_id);

@@ -14,8 +14,7 @@ namespace ridge {
 namespace {
 
 constexpr size_t kConfirmationPageSize = RIDGE_STEP_SIZE(512);
-// A request waits this long for its confirmation, and must then be repeated.
-constexpr Duration kConfirmationWaitTime = 2s;
+constexpr Duration kJobSweepInterval = 2s;
 // A confirmation ends if its request is not repeated for this long.
 constexpr Duration kConfirmationIdleTimeout = 30s;
 constexpr Duration kClosePollInterval = 20ms;
@@ -209,9 +208,9 @@ Task<MirrorService::Confirmation> MirrorService::confirm_blobs(Identity identity
 }
 
 Task<std::optional<MirrorService::Confirmation>> MirrorService::wait_for_confirmation(
-    const Identity& identity, const ChangeMirrorsRequest& request) {
+    const Identity& identity, const ChangeMirrorsRequest& request, TimePoint deadline) {
   if (get_time() >= next_job_sweep_time_) {
-    next_job_sweep_time_ = get_time() + kConfirmationWaitTime;
+    next_job_sweep_time_ = get_time() + kJobSweepInterval;
     absl::erase_if(confirmation_jobs_,
                    [](const auto& entry) { return get_time() > entry.second->expiry_time; });
   }
@@ -223,7 +222,7 @@ Task<std::optional<MirrorService::Confirmation>> MirrorService::wait_for_confirm
   if (is_new)
     job->task.spawn(
         store_result(confirm_blobs(identity, request, job->expiry_time), job->result, &job->finished));
-  if (co_await job->finished.wait_until(get_time() + kConfirmationWaitTime)) confirmation_jobs_.erase(key);
+  if (co_await job->finished.wait_until(deadline)) confirmation_jobs_.erase(key);
   co_return job->result;
 }
 
@@ -385,13 +384,14 @@ Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors_if(
     std::function<Status(Transaction&)> check_precondition) {
   const MirrorChange& change = request.change;
   const AuditScope audit_scope(state_.shard, identity, request);
-  if (!co_await state_.layout_holds.wait_for_release(request.inode_id) ||
-      !co_await state_.transfers.wait_for_transfer(request.inode_id))
+  const TimePoint reply_time = get_time() + kPendingReplyDelay;
+  if (!co_await state_.layout_holds.wait_for_release(request.inode_id, reply_time) ||
+      !co_await state_.transfers.wait_for_transfer(request.inode_id, reply_time))
     co_return ChangeMirrorsReply{.is_pending = true};
   Confirmation confirmation;
   std::optional<WriteHolds::Hold> hold;
   if (removes_mirror(change) && !state_.shard.has_stored_result(request.header)) {
-    std::optional<Confirmation> result = co_await wait_for_confirmation(identity, request);
+    std::optional<Confirmation> result = co_await wait_for_confirmation(identity, request, reply_time);
     if (!result) co_return ChangeMirrorsReply{.is_pending = true};
     confirmation = std::move(*result);
   }
@@ -426,7 +426,7 @@ Task<Result<ChangeMirrorsReply>> MirrorService::change_mirrors_if(
   RIDGE_CO_ASSIGN(const std::string reply,
                   co_await inode_creator_->create_named_file(identity, request.header, request.inode_id,
                                                              change.new_link, split_mirror));
-  if (!co_await state_.transfers.wait_for_transfer(request.inode_id))
+  if (!co_await state_.transfers.wait_for_transfer(request.inode_id, reply_time))
     co_return ChangeMirrorsReply{.is_pending = true};
   co_return decode<ChangeMirrorsReply>(reply);
 }

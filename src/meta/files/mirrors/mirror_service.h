@@ -28,10 +28,11 @@ class MirrorService {
 
   Task<Confirmation> confirm_blobs(Identity identity, ChangeMirrorsRequest request,
                                    const TimePoint& expiry_time);
-  // Returns nullopt while the targets are still reading. A repetition of the request waits for the same
-  // reads.
+  // Returns nullopt if the targets are still reading at `deadline`. A repetition of the request waits for the
+  // same reads.
   Task<std::optional<Confirmation>> wait_for_confirmation(const Identity& identity,
-                                                          const ChangeMirrorsRequest& request);
+                                                          const ChangeMirrorsRequest& request,
+                                                          TimePoint deadline);
   Result<std::vector<MirrorId>> list_unconfirmed_mirrors(const Confirmation& confirmation,
                                                          const FileLayout& layout,
                                                          const MirrorChange& change) const;

@@ -35,8 +35,8 @@ Status TransferTable::check_no_transfer(InodeId inode_id) const {
   return make_error(ErrorCode::kBusy, "a split or put of inode {} is still being applied", inode_id);
 }
 
-Task<bool> TransferTable::wait_for_transfer(InodeId inode_id) {
-  for (const TimePoint deadline = get_time() + kTransferWaitTime; !check_no_transfer(inode_id);) {
+Task<bool> TransferTable::wait_for_transfer(InodeId inode_id, TimePoint deadline) {
+  while (!check_no_transfer(inode_id)) {
     if (!co_await changed_.wait_until(deadline)) co_return false;
   }
   co_return true;

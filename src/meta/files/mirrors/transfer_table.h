@@ -10,9 +10,6 @@
 
 namespace ridge {
 
-// A request waits this long for a transfer, and must then be repeated.
-inline constexpr Duration kTransferWaitTime = 2s;
-
 // The unfinished ChunkTransfers of a shard, by source. A file is in at most one.
 class TransferTable {
  public:
@@ -25,8 +22,8 @@ class TransferTable {
   const ChunkTransfer* find_transfer(InodeId source_id) const;
   // Returns kBusy if the file is a source or a destination.
   Status check_no_transfer(InodeId inode_id) const;
-  // Returns false if check_no_transfer() still fails after kTransferWaitTime.
-  Task<bool> wait_for_transfer(InodeId inode_id);
+  // Returns false if check_no_transfer() still fails at `deadline`.
+  Task<bool> wait_for_transfer(InodeId inode_id, TimePoint deadline = TimePoint::max());
   Condition& get_change_condition() { return changed_; }
 
  private:

@@ -1,5 +1,7 @@
 #include "meta/files/repair/health_scanner.h"
 
+#include "base/simulation_hooks.h"
+#include "layout/health.h"
 #include "meta/files/file_edit.h"
 #include "meta/files/repair/blob_checker.h"
 
@@ -15,6 +17,20 @@ using PassKind = MapTracker::PassKind;
 std::string make_cursor_key(PassKind kind) {
   const std::string key = make_key(FileKey::kScanCursor);
   return kind == PassKind::kRoutine ? key : key + 'f';
+}
+
+// Repair takes a file ahead of its position if it has lost several units of a stripe, or if `has_backlog`:
+// other work, such as a drain, was queued before the pass.
+void prioritize_repair(FileState& state, const FileChunks& file, bool has_backlog) {
+  const ClusterMap& map = state.shard.get_map();
+  const FileLayout& layout = file.inode.contents.layout;
+  uint32_t fault_tolerance = UINT32_MAX;
+  for (const Chunk& chunk : file.chunks)
+    fault_tolerance = std::min(fault_tolerance, assess_chunk(layout, chunk, map).fault_tolerance);
+  // Without any, the file is in kExposed.
+  if (fault_tolerance > 0 && (has_backlog || fault_tolerance + 1 < get_nominal_fault_tolerance(layout)) &&
+      !RIDGE_IS_BUG_PLANTED("repair-in-queue-order"))
+    state.queue.prioritize_file(file.inode.id, fault_tolerance);
 }
 
 }  // namespace
@@ -73,6 +89,7 @@ void HealthScanner::recheck_chunks(Transaction& transaction, std::span<const Chu
 Task<bool> HealthScanner::run_pass(PassKind kind, MapTracker::Pass pass) {
   std::string cursor = BackgroundTransaction(state_.leadership)->get(make_cursor_key(kind)).value_or("");
   bool is_complete = true;
+  const bool has_backlog = state_.queue.has_unread(QueueSection::kRedundant);
   do {
     co_await (kind == PassKind::kRoutine ? state_.shard.wait_for_scan_turn()
                                          : state_.leadership.yield_to_requests());
@@ -114,6 +131,9 @@ Task<bool> HealthScanner::run_pass(PassKind kind, MapTracker::Pass pass) {
     co_await state_.leadership.wait_for_capacity();
     const BackgroundTransaction transaction(state_.leadership);
     recheck_chunks(*transaction, checks);
+    if (kind == PassKind::kFailure) {
+      for (const FileChunks& file : files) prioritize_repair(state_, file, has_backlog);
+    }
     state_.map_tracker.repeat_verification(*transaction, blob_check.unreachable_target_ids);
     // The pass has not seen the blobs that a transfer has yet to move.
     if (cursor.empty() && !state_.transfers.get_transfers().empty()) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "cluster/target_states.h"
 #include "layout/health.h"
 #include "layout/placement.h"
 
@@ -13,15 +14,33 @@ namespace {
 
 constexpr Duration kRequestTime = 5s;
 constexpr size_t kMaxTaskCount = 8;
+// With a longer resync queue, a request moves one chunk at a time.
+constexpr uint64_t kMaxIdleQueueLength = 8;
 
 using TargetsByDomain = absl::btree_map<DomainId, std::vector<TargetId>>;
 
+bool is_target_up(const ClusterMap& map, TargetId target_id) {
+  const TargetInfo* target = map.find_target(target_id);
+  return target != nullptr && target->state == TargetState::kUp;
+}
+
+// Returns the map as it will be once the targets that are down have returned, or nullopt if none is down.
+std::optional<ClusterMap> make_recovered_map(const ClusterMap& map) {
+  if (!has_down_target(map) || RIDGE_IS_BUG_PLANTED("move-ignores-down-targets")) return std::nullopt;
+  ClusterMap recovered_map = map;
+  for (TargetInfo& target : recovered_map.targets) {
+    if (target.state == TargetState::kDown) target.state = TargetState::kUp;
+  }
+  return recovered_map;
+}
+
 // Returns the bytes of the chunk on `source_id`, or zero if they can move to none of the `destinations`. Adds
-// the destinations that would lower the chunk's fault tolerance, or that resync would undo, to
-// `excluded_target_ids`. The placement rule alone allows that, because it lets one mirror's parity share a
+// the destinations that would lower the chunk's fault tolerance under either map, or that resync would undo,
+// to `excluded_target_ids`. The placement rule alone allows that, because it lets one mirror's parity share a
 // domain with another mirror.
 uint64_t plan_move(const ChunkSnapshot& snapshot, TargetId source_id, const TargetsByDomain& destinations,
-                   const ClusterMap& map, std::vector<TargetId>& excluded_target_ids) {
+                   const ClusterMap& map, const std::optional<ClusterMap>& recovered_map,
+                   std::vector<TargetId>& excluded_target_ids) {
   uint64_t byte_count = 0;
   absl::btree_set<DomainId> used_domain_ids;
   for (const SizedBlob& sized : list_blobs(snapshot.chunk)) {
@@ -32,7 +51,11 @@ uint64_t plan_move(const ChunkSnapshot& snapshot, TargetId source_id, const Targ
       used_domain_ids.insert(target->domain_id);
     }
   }
-  const uint32_t tolerance = std::max(1U, assess_chunk(snapshot.layout, snapshot.chunk, map).fault_tolerance);
+  const auto is_harmless = [&](const Chunk& chunk, const ClusterMap& assumed_map) {
+    return assess_chunk(snapshot.layout, chunk, assumed_map).fault_tolerance >=
+               std::max(1U, assess_chunk(snapshot.layout, snapshot.chunk, assumed_map).fault_tolerance) &&
+           find_colocated_blobs(snapshot.layout, chunk, assumed_map).empty();
+  };
   size_t domain_count = destinations.size();
   for (const DomainId domain_id : used_domain_ids) {
     const std::vector<TargetId>& target_ids = destinations.at(domain_id);
@@ -40,9 +63,7 @@ uint64_t plan_move(const ChunkSnapshot& snapshot, TargetId source_id, const Targ
     visit_blobs(chunk, [&](BlobRef& blob) {
       if (blob.target_id == source_id) blob.target_id = target_ids.front();
     });
-    if (assess_chunk(snapshot.layout, chunk, map).fault_tolerance >= tolerance &&
-        find_colocated_blobs(snapshot.layout, chunk, map).empty())
-      continue;
+    if (is_harmless(chunk, map) && (!recovered_map || is_harmless(chunk, *recovered_map))) continue;
     std::ranges::copy(target_ids, std::back_inserter(excluded_target_ids));
     --domain_count;
   }
@@ -56,7 +77,8 @@ struct GroupTargets {
 };
 
 // Makes `scope` move all of the chunk's blobs in the group of `source` to one of `groups`, so that no stripe
-// is divided. Returns their bytes, or zero if no group has as many unused domains as they occupy.
+// is divided. Returns their bytes, or zero if one is unavailable, or no group has as many unused domains as
+// they occupy.
 uint64_t plan_group_move(const Chunk& chunk, const TargetInfo& source,
                          const absl::btree_map<PlacementGroupId, GroupTargets>& groups, const ClusterMap& map,
                          ResyncScope& scope) {
@@ -70,6 +92,7 @@ uint64_t plan_group_move(const Chunk& chunk, const TargetInfo& source,
     const bool is_moving = MoveDestination{source.pool_id, source.group_id}.contains(*target);
     (is_moving ? moving_domain_ids : staying_domain_ids).insert(target->domain_id);
     if (!is_moving) continue;
+    if (!is_blob_available(sized.blob, map)) return 0;
     byte_count += sized.size;
     target_ids.insert(target->id);
   }
@@ -107,8 +130,9 @@ Task<Result<EvacuateTargetReply>> TargetEvacuator::evacuate_target(const Identit
                           fmt::format("target {}, at most {} bytes", request.target_id, request.max_bytes)));
   }
   RIDGE_CO_TRY(co_await state_.adopt_map(request.map_epoch));
+  co_await state_.shard.wait_for_scan_turn();
   const TargetSet excluded_target_ids(request.excluded_target_ids.begin(), request.excluded_target_ids.end());
-  if (state_.shard.get_map().find_target(request.target_id) == nullptr) co_return EvacuateTargetReply();
+  if (!is_target_up(state_.shard.get_map(), request.target_id)) co_return EvacuateTargetReply();
   const TargetInfo source = *state_.shard.get_map().find_target(request.target_id);
   absl::btree_map<PlacementGroupId, GroupTargets> groups;
   for (const TargetInfo& target : state_.shard.get_map().targets) {
@@ -118,6 +142,8 @@ Task<Result<EvacuateTargetReply>> TargetEvacuator::evacuate_target(const Identit
     else if (is_target_writable(target))
       groups[target.group_id].destinations[target.domain_id].push_back(target.id);
   }
+  if (std::ranges::all_of(groups, [](const auto& entry) { return entry.second.destinations.empty(); }))
+    co_return EvacuateTargetReply();
   const TargetsByDomain destinations = groups[source.group_id].destinations;
   const ResyncScope scope{.is_repair_only = true,
                           .evacuated_target_ids = {request.target_id},
@@ -127,11 +153,17 @@ Task<Result<EvacuateTargetReply>> TargetEvacuator::evacuate_target(const Identit
                                                                   {request.target_id}, reply.next_cursor);
   const TimePoint deadline = get_time() + kRequestTime;
   Progress progress;
+  std::optional<ClusterMap> recovered_map;
+  uint64_t recovered_epoch = 0;
   bool has_reached_limit = false;
   TaskGroup tasks;
   for (const FileChunks& file : files) {
     for (const Chunk& chunk : file.chunks) {
-      co_await tasks.join(kMaxTaskCount - 1);
+      // Writers, resync and repair share the workers and the disks.
+      const FileCounts& counts = state_.totals.get().counts;
+      const bool has_backlog =
+          counts.exposed_queue_length + counts.redundant_queue_length > kMaxIdleQueueLength;
+      co_await tasks.join(has_backlog || state_.pacer.are_disks_contended() ? 0 : kMaxTaskCount - 1);
       if (get_time() >= deadline) break;
       // The requests for other targets meet the same chunks.
       if (moving_chunks_.contains({file.inode.id, chunk.index})) continue;
@@ -149,9 +181,11 @@ Task<Result<EvacuateTargetReply>> TargetEvacuator::evacuate_target(const Identit
       if (has_blob(snapshot->chunk, keeps_space)) continue;
       ChunkAssignment task{file.inode.id, chunk.index, scope};
       const ClusterMap& map = state_.shard.get_map();
+      if (std::exchange(recovered_epoch, map.epoch) != map.epoch) recovered_map = make_recovered_map(map);
       const uint64_t byte_count =
-          destinations.empty() ? plan_group_move(snapshot->chunk, source, groups, map, task.scope)
-                               : plan_move(*snapshot, source.id, destinations, map, task.excluded_target_ids);
+          destinations.empty()
+              ? plan_group_move(snapshot->chunk, source, groups, map, task.scope)
+              : plan_move(*snapshot, source.id, destinations, map, recovered_map, task.excluded_target_ids);
       std::ranges::copy(groups.at(*task.scope.destination->group_id).excluded_target_ids,
                         std::back_inserter(task.excluded_target_ids));
       if (progress.moved_bytes + progress.moving_bytes + byte_count > request.max_bytes) {

@@ -6,6 +6,7 @@
 
 #include "base/simulation_hooks.h"
 #include "layout/copy_plan.h"
+#include "layout/domain_assignment.h"
 #include "layout/health.h"
 #include "meta/files/file_edit.h"
 
@@ -113,6 +114,16 @@ Status check_destinations(FileState& state, Transaction& transaction, std::span<
                       blob.blob_id, get_server_name(map, blob.target_id));
   }
   return state.late_blobs.check_new_blobs(blobs);
+}
+
+// False for necessary work that has no placement with the chunk's fault tolerance, and while writers wait.
+bool must_keep_fault_tolerance(const ResyncChunkRequest& request, const ResyncScope& scope,
+                               const ClusterMap& map) {
+  if (scope.should_fold) return false;
+  if (request.plan.destination) return true;
+  const std::optional<DomainAssignment> assignment =
+      assign_domains(request.chunk, request.plan, map, request.mirror_pools, request.excluded_target_ids);
+  return assignment && assignment->keeps_fault_tolerance;
 }
 
 // True if no byte of the chunk dates from `generation` or earlier.
@@ -225,9 +236,14 @@ ChunkResyncer::Attempt ChunkResyncer::commit_result(const ChunkAssignment& task,
 
   const uint64_t replaced_bytes = count_replaced_bytes(request.chunk, reply.result);
   FileEdit edit(state_, *transaction, *inode);
-  const Result<bool> is_accepted =
-      edit.get_editor().apply_resync(snapshot, task.scope, std::move(reply.result));
-  if (!is_accepted) attempt.failure = make_retry(is_accepted.error());
+  const std::vector<BlobId> missing_blob_ids = reply.result.missing_blob_ids;
+  const Result<bool> is_accepted = edit.get_editor().apply_resync(
+      snapshot, task.scope, std::move(reply.result),
+      [&] { return must_keep_fault_tolerance(request, task.scope, state_.shard.get_map()); });
+  if (!is_accepted) {
+    attempt.failure = make_retry(is_accepted.error());
+    if (!missing_blob_ids.empty()) edit.get_editor().recheck_chunk(task.index, missing_blob_ids);
+  }
   attempt.is_accepted = is_accepted && *is_accepted;
   attempt.has_changed_chunk = edit.has_changed_layout();
   if (!attempt.has_changed_chunk) {

@@ -3,7 +3,6 @@
 namespace ridge {
 namespace {
 
-constexpr Duration kJobWaitTime = 10s;
 // A result is dropped if no request asks for it in this time.
 constexpr Duration kResultTimeout = 30s;
 
@@ -35,7 +34,7 @@ Task<std::optional<PassResult>> RequestedPasses::wait_for_pass(InodeId inode_id,
   const auto [entry, is_new] = jobs_.try_emplace(key, std::make_shared<Job>());
   const std::shared_ptr<Job> job = entry->second;
   if (is_new) tasks_.spawn(run_job(key, job, run_pass(inode_id, std::move(options))));
-  if (co_await job->finished.wait_until(get_time() + kJobWaitTime)) job->collected.set();
+  if (co_await job->finished.wait_until(get_time() + kPendingReplyDelay)) job->collected.set();
   co_return job->result;
 }
 

@@ -15,9 +15,12 @@ class RequestedPasses {
  public:
   explicit RequestedPasses(PassRunner& pass_runner) : pass_runner_(pass_runner) {}
 
-  // With a nonzero `job_id`, returns nullopt after some seconds if the pass is still running. A call with the
-  // same arguments then continues the wait.
+  // With a nonzero `job_id`, returns nullopt after kPendingReplyDelay if the pass is still running. A call
+  // with the same arguments then continues the wait.
   Task<std::optional<PassResult>> wait_for_pass(InodeId inode_id, uint64_t job_id, PassOptions options);
+  bool has_job(InodeId inode_id, uint64_t job_id, ChunkIndex first_index) const {
+    return jobs_.contains({inode_id, job_id, first_index});
+  }
 
  private:
   using JobKey = std::tuple<InodeId, uint64_t, ChunkIndex>;

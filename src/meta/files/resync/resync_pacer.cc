@@ -32,13 +32,15 @@ void ResyncPacer::record_commit(uint64_t byte_count) {
 
 void ResyncPacer::record_task(Duration task_time, Duration writer_idle_time) {
   mean_task_time_ += (task_time - mean_task_time_) / kTaskTimeSampleCount;
-  const Duration concurrent_period = task_time + kMinWriterIdleTime;
-  if (writer_idle_time < concurrent_period)
+  if (writer_idle_time < task_time + kMinWriterIdleTime)
     last_write_time_ = std::max(last_write_time_, get_time() - writer_idle_time);
-  const bool is_contended =
-      mean_task_time_ > options_.contended_task_time && last_write_time_ + concurrent_period > get_time();
-  task_limit_ = is_contended ? 1 : get_task_limit() + kLimitIncrement;
+  task_limit_ = is_contended(task_time) ? 1 : get_task_limit() + kLimitIncrement;
   last_task_end_time_ = get_time();
+}
+
+bool ResyncPacer::is_contended(Duration task_time) const {
+  return mean_task_time_ > options_.contended_task_time &&
+         last_write_time_ + task_time + kMinWriterIdleTime > get_time();
 }
 
 uint64_t ResyncPacer::get_task_limit() const {

@@ -35,8 +35,11 @@ class ResyncPacer {
   void record_queue_age(Duration age) { queue_age_ = age; }
 
   bool should_wait() const;
+  // True while tasks are slow and clients of any shard write.
+  bool are_disks_contended() const { return is_contended(mean_task_time_); }
 
  private:
+  bool is_contended(Duration task_time) const;
   uint64_t get_task_limit() const;
 
   const FileOptions& options_;

@@ -43,7 +43,7 @@ std::optional<Inode> advance_sweeps(FileState& state, InodeId inode_id) {
 Task<std::optional<Inode>> PassRunner::finish_sweeps(InodeId inode_id) {
   while (true) {
     // run_transfers() advances the sweeps of a source.
-    if (!co_await state_.transfers.wait_for_transfer(inode_id)) continue;
+    co_await state_.transfers.wait_for_transfer(inode_id);
     std::optional<Inode> inode = advance_sweeps(state_, inode_id);
     if (!inode || inode->contents.layout.sweeps.empty()) co_return inode;
     co_await state_.leadership.yield_to_requests();

@@ -6,6 +6,7 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxBufferSize = 2048;
+constexpr size_t kMaxPrioritizedFileCount = 131072;  // For each fault tolerance.
 constexpr size_t kMaxBarrierCount = 256;
 constexpr Duration kBarrierIdleTimeout = 1min;
 
@@ -129,12 +130,25 @@ std::vector<InodeId> ResyncQueue::scan_all_sections(Transaction& transaction, ui
 }
 
 std::optional<InodeId> ResyncQueue::pop(Leadership& leadership, QueueSection section) {
+  if (section == QueueSection::kRedundant && !prioritized_files_.empty()) {
+    std::deque<InodeId>& inode_ids = prioritized_files_.begin()->second;
+    const InodeId inode_id = inode_ids.front();
+    inode_ids.pop_front();
+    if (inode_ids.empty()) prioritized_files_.erase(prioritized_files_.begin());
+    return inode_id;
+  }
   std::deque<InodeId>& buffer = readers_[to_integer(section)].buffer;
   if (buffer.empty() && has_unread(section)) fill_buffer(leadership, section);
   if (buffer.empty()) return std::nullopt;
   const InodeId inode_id = buffer.front();
   buffer.pop_front();
   return inode_id;
+}
+
+void ResyncQueue::prioritize_file(InodeId inode_id, uint32_t fault_tolerance) {
+  std::deque<InodeId>& inode_ids = prioritized_files_[fault_tolerance];
+  if (inode_ids.size() < kMaxPrioritizedFileCount) inode_ids.push_back(inode_id);
+  work_added_.notify_all();
 }
 
 bool ResyncQueue::has_unread(QueueSection section) const {

@@ -51,6 +51,9 @@ class ResyncQueue {
 
   // Returns the next file behind the section's cursor. The file may have left the section since.
   std::optional<InodeId> pop(Leadership& leadership, QueueSection section);
+  // Makes pop() return a file of kRedundant before the others, the lowest `fault_tolerance` first. This order
+  // is bounded and only in memory. Without it, the file still has its position.
+  void prioritize_file(InodeId inode_id, uint32_t fault_tolerance);
   bool has_unread(QueueSection section) const;
   // Makes the section's present entries unread. A parked section is only read after this call.
   void rewind(QueueSection section);
@@ -84,6 +87,7 @@ class ResyncQueue {
   uint64_t start_timestamp_;
   TimePoint start_time_ = get_time();
   std::array<Reader, kQueueSectionCount> readers_;
+  absl::btree_map<uint32_t, std::deque<InodeId>> prioritized_files_;  // By fault tolerance. None is empty.
   absl::btree_map<uint64_t, Barrier> barriers_;
   Condition work_added_;
 };

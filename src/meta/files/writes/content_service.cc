@@ -441,7 +441,9 @@ Task<Result<ResyncFileReply>> ContentService::resync_file(const Identity& identi
   const Result<EmptyReply> verdict =
       co_await state_.shard.run_read<EmptyReply>(identity, request.header, request.inode_id, check_request);
   options.scope.should_skip_nosync = !audit_record;
-  if (audit_record) {
+  // A repetition starts no pass.
+  if (audit_record &&
+      !(verdict && requested_passes_.has_job(request.inode_id, request.job_id, options.first_index))) {
     if (!verdict) audit_record->error = verdict.error();
     co_await state_.shard.get_audit_log().commit_record(std::move(*audit_record));
   }

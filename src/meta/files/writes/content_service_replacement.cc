@@ -64,16 +64,17 @@ Result<ReplaceContentsReply> ContentService::begin_replacement(RequestContext& c
 
 Task<Result<ReplaceContentsReply>> ContentService::replace_contents(const Identity& identity,
                                                                     ReplaceContentsRequest request) {
+  const TimePoint reply_time = get_time() + kPendingReplyDelay;
   if (!state_.shard.has_stored_result(request.header)) {
-    if (!co_await state_.transfers.wait_for_transfer(request.inode_id) ||
-        !co_await state_.map_tracker.wait_for_passes(get_time() + kTransferWaitTime))
+    if (!co_await state_.transfers.wait_for_transfer(request.inode_id, reply_time) ||
+        !co_await state_.map_tracker.wait_for_passes(reply_time))
       co_return ReplaceContentsReply{.is_pending = true};
   }
   RIDGE_CO_ASSIGN(const ReplaceContentsReply reply,
                   co_await state_.shard.run_mutation<ReplaceContentsReply>(
                       identity, request.header, request.inode_id,
                       [&](RequestContext& context) { return begin_replacement(context, request); }));
-  if (!co_await state_.transfers.wait_for_transfer(request.inode_id))
+  if (!co_await state_.transfers.wait_for_transfer(request.inode_id, reply_time))
     co_return ReplaceContentsReply{.is_pending = true};
   co_return reply;
 }

@@ -6,7 +6,6 @@
 namespace ridge {
 namespace {
 
-constexpr Duration kMaxWaitTime = 1s;
 // The hold of a client that has died expires.
 constexpr Duration kMinHoldTime = 2s;
 constexpr Duration kHoldTimePerMiB = 200ms;
@@ -37,8 +36,8 @@ bool LayoutHolds::is_held(InodeId inode_id) const {
   return false;
 }
 
-Task<bool> LayoutHolds::wait_for_release(InodeId inode_id) {
-  for (const TimePoint deadline = get_time() + kMaxWaitTime; is_held(inode_id);) {
+Task<bool> LayoutHolds::wait_for_release(InodeId inode_id, TimePoint deadline) {
+  while (is_held(inode_id)) {
     if (!co_await released_.wait_until(deadline)) co_return false;
   }
   co_return true;

@@ -15,8 +15,8 @@ class LayoutHolds {
  public:
   // Starts the session's hold after kConflict, and ends it after any other result that is final.
   void record_result(InodeId inode_id, SessionId session_id, uint64_t byte_count, const Status& status);
-  // Returns false if the file still has a hold after a short timeout.
-  Task<bool> wait_for_release(InodeId inode_id);
+  // Returns false if the file still has a hold at `deadline`.
+  Task<bool> wait_for_release(InodeId inode_id, TimePoint deadline);
 
  private:
   bool is_held(InodeId inode_id) const;

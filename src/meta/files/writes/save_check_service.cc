@@ -90,6 +90,10 @@ Status SaveCheckService::assess_page(RequestContext& context, const CheckSavedRa
   const bool is_immediate = layout.sync_mode == SyncMode::kImmediate;
   assessment = {.is_immediate = is_immediate};
   assessment.reply.discarded_generations = layout.discarded_generations;
+  // The layout records a restore from a backup, or an override, only with its next generation.
+  if (const uint64_t minimum_version = state_.totals.get_minimum_version(inode.id);
+      layout.data_generation < minimum_version)
+    assessment.reply.discarded_generations.push_back({layout.data_generation, minimum_version});
   assessment.reply.is_file_intact =
       !is_immediate && !request.should_be_readable && state_.is_known_intact(layout);
   if (assessment.reply.is_file_intact) return {};

@@ -1,0 +1,91 @@
+"""`getcwd` and `..` of a working directory that another client has moved, after a use of its new path."""
+
+import contextlib
+import os
+from pathlib import Path
+from typing import Iterator
+
+import pytest
+from known_issues import check_outcome, mark_known_issue
+from mount_support import mount_without_caller_access, start_python
+
+# Argument: the working directory. After the end of stdin it creates ../output and prints getcwd's result.
+WORKER_SCRIPT = """
+import os, sys
+os.chdir(sys.argv[1])
+print("ready")
+sys.stdin.read()
+open("../output", "w").close()
+print(os.getcwd())
+"""
+OPENER_SCRIPT = """
+import os, sys
+os.open(sys.argv[1], os.O_PATH)
+print("opened")
+"""
+FIRST_CALLS = {
+    "stat": os.stat,
+    "access": lambda path: os.access(path, os.R_OK),
+    "mkdir": lambda path: os.mkdir(path / "logs"),
+    "create": lambda path: open(path / "log", "w").close(),
+}
+KNOWN_ISSUE = mark_known_issue("getcwd and .. keep the former parent of a moved directory")
+
+
+@contextlib.contextmanager
+def check_parent_after_move(root: Path, other_root: Path) -> Iterator[None]:
+    """Starts a worker in staging/run. The body must move that directory to archive/run."""
+    (other_root / "staging/run").mkdir(parents=True)
+    (other_root / "archive").mkdir()
+    with start_python(WORKER_SCRIPT, root / "staging/run") as worker:
+        assert worker.stdout.readline() == "ready\n"
+        yield
+        (root / "archive/run").stat()
+        working_directory = Path(worker.communicate("")[0].strip())
+        assert worker.returncode == 0
+    output_paths = [str(path.relative_to(other_root)) for path in other_root.rglob("output")]
+    check_outcome((output_paths, working_directory), (["archive/output"], root / "archive/run"))
+
+
+@pytest.mark.parametrize(("mode", "first_call", "is_name_cached"), [
+    ("noleases", "stat", True),
+    ("noleases", "create", False),
+    pytest.param("noleases", "create", True, marks=KNOWN_ISSUE),
+    pytest.param("noleases", "access", False, marks=KNOWN_ISSUE),
+    pytest.param("noleases", "mkdir", False, marks=KNOWN_ISSUE),
+    pytest.param("leases", "mkdir", False, marks=KNOWN_ISSUE),
+])
+def test_parent_follows_a_move_after_any_first_call(start_cluster, mode: str, first_call: str,
+                                                    is_name_cached: bool) -> None:
+    cluster = start_cluster(storage_count=2)
+    root, other_root = cluster.mount("-o", mode), cluster.mount()
+    with check_parent_after_move(root, other_root):
+        if is_name_cached:
+            (other_root / "archive/run").mkdir()
+            (root / "archive/run").stat()
+            (other_root / "archive/run").rename(other_root / "archive/previous")
+        (other_root / "staging/run").rename(other_root / "archive/run")
+        FIRST_CALLS[first_call](root / "archive/run")
+
+
+@pytest.mark.parametrize("first_call", ["stat", pytest.param("o_path", marks=KNOWN_ISSUE)])
+def test_parent_follows_a_second_move(start_cluster, first_call: str) -> None:
+    cluster = start_cluster(storage_count=2)
+    root, other_root = cluster.mount("-o", "noleases"), cluster.mount()
+    with check_parent_after_move(root, other_root):
+        (other_root / "staging/run").rename(other_root / "run")
+        if first_call == "stat":
+            (root / "run").stat()
+        else:
+            with start_python(OPENER_SCRIPT, root / "run") as opener:
+                assert opener.stdout.readline() == "opened\n"
+        (other_root / "run").rename(other_root / "archive/run")
+
+
+@KNOWN_ISSUE
+def test_parent_follows_a_move_without_caller_access(start_cluster, tmp_path: Path) -> None:
+    cluster = start_cluster(storage_count=2)
+    other_root = cluster.mount()
+    with mount_without_caller_access(cluster, tmp_path / "mount") as root:
+        with check_parent_after_move(root, other_root):
+            (other_root / "staging/run").rename(other_root / "archive/run")

@@ -1,0 +1,68 @@
+#include "runtime/real/thread_pool.h"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "runtime/real/real_runtime.h"
+#include "support/assertions.h"
+
+namespace ridge {
+namespace {
+
+// No thread can start while an instance exists, because its stack would exceed the address space.
+class ThreadStartFailure {
+ public:
+  ThreadStartFailure() {
+    ::pthread_getattr_default_np(&original_attributes_);
+    pthread_attr_t attributes;
+    ::pthread_attr_init(&attributes);
+    ::pthread_attr_setstacksize(&attributes, size_t{1} << 60);
+    ::pthread_setattr_default_np(&attributes);
+    ::pthread_attr_destroy(&attributes);
+  }
+  ThreadStartFailure(const ThreadStartFailure&) = delete;
+  ~ThreadStartFailure() {
+    ::pthread_setattr_default_np(&original_attributes_);
+    ::pthread_attr_destroy(&original_attributes_);
+  }
+
+ private:
+  pthread_attr_t original_attributes_{};
+};
+
+Task<> check_idle_timeout() {
+  ThreadPool pool(4, {.idle_timeout = 1ms});
+  for (int round = 0; round < 20; ++round) {
+    std::vector<Task<pid_t>> jobs;
+    while (jobs.size() < 8) jobs.push_back(pool.run(::gettid));
+    for (const pid_t thread_id : co_await when_all(std::move(jobs))) {
+      CO_ASSERT_NE(thread_id, ::gettid());
+      while (std::filesystem::exists(fmt::format("/proc/self/task/{}", thread_id))) co_await sleep_for(1ms);
+    }
+  }
+}
+
+TEST(ThreadPool, EndsIdleThreadsAndStartsNewOnes) { RealRuntime().run(check_idle_timeout()); }
+
+Task<> check_start_failure() {
+  ThreadPool default_pool(1);
+  ThreadPool waiting_pool(1, {.may_run_on_caller = false});
+  std::optional<pid_t> thread_id;
+  TaskGroup tasks;
+  {
+    const ThreadStartFailure failure;
+    EXPECT_EQ(co_await default_pool.run(::gettid), ::gettid());
+    tasks.spawn(store_result(waiting_pool.run(::gettid), thread_id));
+    co_await sleep_for(50ms);
+    EXPECT_EQ(thread_id, std::nullopt);
+  }
+  co_await tasks.join();
+  EXPECT_NE(thread_id, ::gettid());
+}
+
+TEST(ThreadPool, RunsAJobOnTheCallerOrLaterIfNoThreadCanStart) { RealRuntime().run(check_start_failure()); }
+
+}  // namespace
+}  // namespace ridge
