@@ -3,9 +3,9 @@
 namespace ridge {
 
 #ifdef RIDGE_NEXT_RELEASE
-const uint32_t kMaxFormatVersion = 6;
+const uint32_t kMaxFormatVersion = 7;
 #else
-const uint32_t kMaxFormatVersion = 5;
+const uint32_t kMaxFormatVersion = 6;
 #endif
 
 Status check_format_version(std::string_view subject, uint32_t version, uint32_t max_version) {

@@ -11,6 +11,7 @@ namespace ridge {
 // Each new field, key and method belongs to one. Its value is the format version that introduces it.
 enum class Feature : uint32_t {  // NOLINT(performance-enum-size)
   kRollingUpgrades = 5,
+  kFormatVersion6 = 6,  // All that release 0.6.0 adds.
 };
 
 // Every cluster and every data directory that this program opens gets at least this version.

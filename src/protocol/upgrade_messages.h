@@ -32,7 +32,7 @@ struct ListPeersRequest {
 
 // Only the test program ridge-next has this feature: the field above, this method and the key that it writes.
 #ifdef RIDGE_NEXT_RELEASE
-inline constexpr Feature kNextReleaseFeature{6};
+inline constexpr Feature kNextReleaseFeature{7};
 
 struct CountNextReleaseCallRequest {
   static constexpr MethodId kMethod = 999;
