@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/simulation_hooks.h"
+#include "cluster/connection.h"
 #include "meta/records.h"
 
 namespace ridge {
@@ -59,9 +60,13 @@ void SessionTable::fence_lock_holders(Transaction& transaction) {
   }
 }
 
-SessionTable::SessionTable(Leadership& leadership, const ShardOptions& options)
+SessionTable::SessionTable(Leadership& leadership, const ClusterConnection& connection,
+                           const ShardOptions& options)
     // The slots of earlier terms may be overwritten only after their results are in the records.
-    : leadership_(leadership), options_(options), next_slot_index_(kJournalSlotCount) {
+    : leadership_(leadership),
+      connection_(connection),
+      options_(options),
+      next_slot_index_(kJournalSlotCount) {
   {
     const BackgroundTransaction transaction(leadership_);
     for (const SessionId session_id : list_active_sessions(*transaction)) {
@@ -198,6 +203,7 @@ void SessionTable::record_contact(Session& session) {
 }
 
 void SessionTable::store_silence(Session& session, TimePoint now) {
+  if (!is_feature_enabled(Feature::kFormatVersion6, connection_.get_map()->format_version)) return;
   RIDGE_RECORD_BRANCH("session silence stored");
   session.is_silence_stored = true;
   const BackgroundTransaction transaction(leadership_);

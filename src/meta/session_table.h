@@ -16,6 +16,8 @@
 
 namespace ridge {
 
+class ClusterConnection;
+
 // The sessions of one shard, and the stored results that make retries take effect once.
 //
 // A session is active from its first mutation until it is closed or silent for too long. It then loses its
@@ -47,7 +49,7 @@ class SessionTable {
   };
 
   // Reads the active sessions in a transaction of its own.
-  SessionTable(Leadership& leadership, const ShardOptions& options);
+  SessionTable(Leadership& leadership, const ClusterConnection& connection, const ShardOptions& options);
 
   // Makes the mutations fail that depend on a lock taken so far. Call it before the table is constructed.
   static void fence_lock_holders(Transaction& transaction);
@@ -125,6 +127,7 @@ class SessionTable {
   std::optional<std::string> purge_page(const std::string& begin_key);
 
   Leadership& leadership_;
+  const ClusterConnection& connection_;
   const ShardOptions& options_;
   absl::node_hash_map<SessionId, Session> sessions_;
   std::vector<SessionId> changed_session_ids_;

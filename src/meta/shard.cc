@@ -30,7 +30,7 @@ Shard::Shard(Leadership& leadership, ClusterConnection& connection, const ShardO
       options_(options),
       intent_locks_(std::make_unique<IntentLocks>()),
       ancestor_checker_(std::make_unique<AncestorChecker>(*this)),
-      sessions_(std::make_unique<SessionTable>(leadership, options_)),
+      sessions_(std::make_unique<SessionTable>(leadership, connection, options_)),
       lock_holders_(std::make_unique<LockHolders>(*this)),
       capabilities_(cluster_secret),
       receipts_(cluster_secret),

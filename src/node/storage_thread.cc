@@ -228,15 +228,23 @@ class StorageThread {
     if (starting_disk_count_ == 0) reply.server_name = options_.node.name;
     for (Target* target : get_targets()) {
       target->request_scrub(connection_->get_settings().scrub_sequence);
-      reply.targets.push_back({target->get_id(), target->get_status()});
+      reply.targets.push_back({target->get_id(), make_status(*target)});
     }
     co_return reply;
+  }
+
+  // Omits the fields that the cluster's format version lacks.
+  TargetStatus make_status(Target& target) const {
+    TargetStatus status = target.get_status();
+    if (!is_feature_enabled(Feature::kFormatVersion6, connection_->get_map()->format_version))
+      status.min_blob_bytes = 0;
+    return status;
   }
 
   Task<Result<GetTargetStatusReply>> get_target_status(const Identity& /*caller*/,
                                                        GetTargetStatusRequest /*request*/) {
     GetTargetStatusReply reply{.targets = list_running_targets()};
-    for (Target* target : get_targets()) reply.statuses.push_back(target->get_status());
+    for (Target* target : get_targets()) reply.statuses.push_back(make_status(*target));
     co_return reply;
   }
 

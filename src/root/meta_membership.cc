@@ -208,13 +208,19 @@ std::vector<MetaNodeId> MetaMembership::get_eligible_nodes() const {
   return ids;
 }
 
+Task<Result<GetReplicaStatusReply>> MetaMembership::probe_thread(Address address) {
+  if (!is_feature_enabled(Feature::kFormatVersion6, state_.get_header().format_version))
+    co_return co_await client_.call(address, kNodeRoute, GetReplicaStatusRequest{}, kProbeCallOptions);
+  co_return co_await client_.call(address, kNodeRoute, ProbeMetaThreadRequest{leader_address_},
+                                  kProbeCallOptions);
+}
+
 Task<Result<MetaDiskState>> MetaMembership::probe_node(MetaNodeId id) {
   MetaDiskState disk_state{};
   const Address address = state_.get_meta_node(id).info.address;
   for (uint32_t index = 0; index < state_.get_header().thread_count; ++index) {
     RIDGE_CO_ASSIGN(const GetReplicaStatusReply reply,
-                    co_await client_.call(get_thread_address(address, index), kNodeRoute,
-                                          ProbeMetaThreadRequest{leader_address_}, kProbeCallOptions));
+                    co_await probe_thread(get_thread_address(address, index)));
     if (reply.node_id != id)
       co_return make_error(ErrorCode::kNotFound, "node {} has its address", reply.node_id);
     const Duration write_age = reply.groups.empty() ? Duration{} : reply.groups.front().log_write_age;

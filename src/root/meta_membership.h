@@ -34,6 +34,7 @@ class MetaMembership {
   uint32_t get_replica_count(size_t node_count) const;
   void place_replicas();
   std::vector<MetaNodeId> get_eligible_nodes() const;
+  Task<Result<GetReplicaStatusReply>> probe_thread(Address address);
   Task<Result<MetaDiskState>> probe_node(MetaNodeId id);
   Task<> monitor_node(MetaNodeId id);
 

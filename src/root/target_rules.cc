@@ -40,6 +40,7 @@ void apply_probe_answer(TargetRecord& target, uint64_t incarnation, const Target
   const auto [low_reserve, high_reserve] =
       std::minmax(info.resync_reserve_bytes, status.resync_reserve_bytes);
   if (has_restarted || high_reserve - low_reserve > high_reserve / 4 ||
+      (info.min_blob_bytes == 0) != (status.min_blob_bytes == 0) ||
       is_significant_change(info.available_bytes, status.available_bytes) ||
       is_significant_change(info.capacity_bytes, status.capacity_bytes)) {
     info.resync_reserve_bytes = status.resync_reserve_bytes;
