@@ -48,28 +48,28 @@ Task<> TrashPurger::purge_expired_entries() {
     co_await shard_.get_leadership().wait_for_capacity();
     const std::optional<TrashRecord> start = std::exchange(previous, std::nullopt);
     if (services_.lifetime.may_lack_links()) continue;
-    std::vector<TrashRecord> directories;
+    std::vector<TrashEntryId> directory_ids;
     {
       const BackgroundTransaction transaction(shard_.get_leadership());
       const WallTime end_time =
           check_metadata_space(shard_) ? get_runtime().get_wall_time() : WallTime::max();
-      std::vector<TrashRecord> records =
+      const std::vector<TrashRecord> records =
           TrashTable::list_expiring_entries(*transaction, end_time, kExpiryBatchSize, start);
       if (records.size() == kExpiryBatchSize) previous = records.back();
-      for (TrashRecord& record : records) {
+      for (const TrashRecord& record : records) {
         if (record.directory)
-          directories.push_back(std::move(record));
+          directory_ids.push_back(record.id);
         else
           table_.purge_entry(*transaction, record);
       }
     }
-    if (!directories.empty()) co_await purge_empty_directories(std::move(directories));
+    if (!directory_ids.empty()) co_await purge_empty_directories(std::move(directory_ids));
   }
 }
 
-Task<> TrashPurger::purge_empty_directories(std::vector<TrashRecord> directories) {
+Task<> TrashPurger::purge_empty_directories(std::vector<TrashEntryId> directory_ids) {
   FindTrashChildrenRequest request;
-  for (const TrashRecord& directory : directories) request.directory_ids.push_back(directory.id.inode_id);
+  for (const TrashEntryId& id : directory_ids) request.directory_ids.push_back(id.inode_id);
   std::vector<Task<FindTrashChildrenRequest::Reply>> calls;
   for (uint32_t id = 1; id <= services_.shard_count; ++id)
     calls.push_back(find_shard_children(ShardId{id}, request));
@@ -82,13 +82,14 @@ Task<> TrashPurger::purge_empty_directories(std::vector<TrashRecord> directories
   if (services_.lifetime.may_lack_links()) co_return;
   const BackgroundTransaction transaction(shard_.get_leadership());
   const WallTime now = get_runtime().get_wall_time();
-  for (const TrashRecord& directory : directories) {
-    if (!TrashTable::find_entry(*transaction, directory.id)) continue;  // Restored or purged meanwhile.
-    const auto child = child_expiry_times.find(directory.id.inode_id);
+  for (const TrashEntryId& id : directory_ids) {
+    const std::optional<TrashRecord> directory = TrashTable::find_entry(*transaction, id);
+    if (!directory) continue;  // Restored meanwhile.
+    const auto child = child_expiry_times.find(id.inode_id);
     if (child == child_expiry_times.end())
-      table_.purge_entry(*transaction, directory);
-    else if (get_expiry_time(directory) <= now)
-      table_.postpone_expiry(*transaction, directory, std::max(child->second, now) + kCheckInterval);
+      table_.purge_entry(*transaction, *directory);
+    else if (get_expiry_time(*directory) <= now)
+      table_.postpone_expiry(*transaction, *directory, std::max(child->second, now) + kCheckInterval);
   }
 }
 

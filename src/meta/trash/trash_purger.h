@@ -20,8 +20,8 @@ class TrashPurger {
   // A shard that has never had an entry in this term runs no timer.
   Task<> wait_for_first_entry();
   Task<> purge_expired_entries();
-  // Purges those of the removed `directories` that have no entry on any shard, and postpones the others.
-  Task<> purge_empty_directories(std::vector<TrashRecord> directories);
+  // Purges those of the removed directories that have no entry on any shard, and postpones the others.
+  Task<> purge_empty_directories(std::vector<TrashEntryId> directory_ids);
   // If the shard does not answer, it returns a child for each directory.
   Task<FindTrashChildrenRequest::Reply> find_shard_children(ShardId shard_id,
                                                             FindTrashChildrenRequest request);

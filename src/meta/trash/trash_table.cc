@@ -1,5 +1,7 @@
 #include "meta/trash/trash_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <cmath>
 
 #include "base/simulation_hooks.h"
@@ -274,17 +276,28 @@ std::vector<TrashRecord> TrashTable::list_entries(Transaction& transaction, Inod
 std::vector<TrashRecord> TrashTable::list_expiring_entries(Transaction& transaction, WallTime end_time,
                                                            size_t limit,
                                                            const std::optional<TrashRecord>& previous) {
-  const std::string begin_key = previous ? make_expiry_key(*previous) + '\0' : make_expiry_prefix();
+  std::string begin_key = previous ? make_expiry_key(*previous) + '\0' : make_expiry_prefix();
   const std::string end_key = make_key(make_expiry_prefix(), encode_time(end_time));
-  if (begin_key >= end_key) return {};
-  std::vector<std::string> keys;
-  transaction.scan(begin_key, end_key, [&](std::string_view key, std::string_view /*value*/) {
-    keys.push_back(make_key(KeyPrefix::kExtended, ExtendedKey::kTrashEntry, key.substr(end_key.size())));
-    return keys.size() < limit;
-  });
   std::vector<TrashRecord> records;
-  records.reserve(keys.size());
-  for (const std::string& key : keys) records.push_back(load_record<TrashRecord>(transaction, key).value());
+  while (records.size() < limit && begin_key < end_key) {
+    std::vector<std::string> expiry_keys;
+    transaction.scan(begin_key, end_key, [&](std::string_view key, std::string_view /*value*/) {
+      expiry_keys.emplace_back(key);
+      return records.size() + expiry_keys.size() < limit;
+    });
+    begin_key = records.size() + expiry_keys.size() < limit ? end_key : expiry_keys.back() + '\0';
+    for (const std::string& key : expiry_keys) {
+      auto record = load_record<TrashRecord>(
+          transaction, make_key(KeyPrefix::kExtended, ExtendedKey::kTrashEntry, key.substr(end_key.size())));
+      if (record && make_expiry_key(*record) == key) {
+        records.push_back(std::move(*record));
+        continue;
+      }
+      // Release 0.5.0 could leave a key whose entry is purged, or has another key.
+      spdlog::warn("erased an expiry key of the trash that belongs to no entry");
+      transaction.erase(key);
+    }
+  }
   return records;
 }
 

@@ -1,0 +1,1 @@
+ridge_add_test(trash ridge_admin ridge_test_cluster)
