@@ -1,6 +1,7 @@
 """Ways to read a whole file in which Linux uses its cached size or pages."""
 
 import ctypes
+import errno
 import mmap
 import os
 import struct
@@ -53,6 +54,13 @@ def get_address(buffer: Any) -> int:
     return ctypes.addressof(ctypes.c_char.from_buffer(buffer))
 
 
+def retry_on_eintr(function: Callable[..., int], *arguments: Any) -> int:
+    """`function` returns a negative errno. Linux interrupts a thread shortly after it closes an io_uring."""
+    while (result := function(*arguments)) == -errno.EINTR:
+        pass
+    return result
+
+
 def run_libaio_request(opcode: int, descriptor: int, buffer: Any, offset: int, flags: int = 0,
                        after_submission: Callable[[], object] = lambda: None) -> int:
     """Returns the result of a `struct iocb` of linux/aio_abi.h, or raises its error."""
@@ -64,7 +72,9 @@ def run_libaio_request(opcode: int, descriptor: int, buffer: Any, offset: int, f
     try:
         assert libaio.io_submit(context, ctypes.c_long(1), ctypes.byref(ctypes.c_char_p(request))) == 1
         after_submission()
-        assert libaio.io_getevents(context, ctypes.c_long(1), ctypes.c_long(1), event, None) == 1
+        event_count = ctypes.c_long(1)
+        result = retry_on_eintr(libaio.io_getevents, context, event_count, event_count, event, None)
+        assert result == 1, f"io_getevents returned {result}"
     finally:
         libaio.io_destroy(context)
     if event[2] < 0:
@@ -93,7 +103,7 @@ def run_io_uring_request(request: bytes) -> int:
     completion = ctypes.POINTER(ctypes.c_int32)()
     ctypes.memmove(liburing.io_uring_get_sqe(ring), request, len(request))
     assert liburing.io_uring_submit(ring) == 1
-    assert liburing.io_uring_wait_cqe_timeout(ring, ctypes.byref(completion), None) == 0
+    assert retry_on_eintr(liburing.io_uring_wait_cqe_timeout, ring, ctypes.byref(completion), None) == 0
     result: int = completion[2]
     liburing.io_uring_queue_exit(ring)
     if result < 0:
