@@ -55,6 +55,7 @@ void NodeRouter::record_direct_answer(const Address& address) {
 
 const Address& NodeRouter::get_node_address(const Address& address) const {
   const MetaNodeInfo* node = find_meta_node(*map_, address);
+  // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): no caller passes a temporary.
   return node == nullptr ? address : node->address;
 }
 
