@@ -58,6 +58,13 @@ bool is_outage(const Error& error) {
   return error.code == ErrorCode::kTimeout || error.code == ErrorCode::kUnreachable;
 }
 
+bool is_path_error(const Error& error) {
+  using enum ErrorCode;
+  constexpr std::array kCodes = {kNotFound,    kNotDirectory, kPermissionDenied, kNotPermitted,
+                                 kSymlinkLoop, kNameTooLong,  kInvalidArgument};
+  return std::ranges::count(kCodes, error.code) > 0;
+}
+
 FileBatch::Job::~Job() {
   if (--batch_.job_count_ == 0) batch_.state_changed_.notify_all();
 }

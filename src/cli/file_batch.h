@@ -44,6 +44,9 @@ struct Selection {
 Error make_type_error(const Selection& selection, bool is_directory);
 // True if the cluster did not answer.
 bool is_outage(const Error& error);
+// True if `error` of a lookup proves that its path names nothing that the caller can reach. After any other
+// error, the path may exist.
+bool is_path_error(const Error& error);
 
 class FileBatch {
  public:

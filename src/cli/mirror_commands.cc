@@ -43,9 +43,10 @@ Task<Status> create_file(FileBatch& batch, const MirrorArguments& arguments, con
                   arguments.policy.apply_to(directory.attributes.policy.value_or(Policy{}), *map));
   RIDGE_CO_TRY(check_placement(session, policy));
   if (arguments.is_dry_run) {
-    if (co_await batch.get_resolver().resolve_entry(operand.store_path, SymlinkMode::kNoFollow)) {
-      co_return make_error(ErrorCode::kAlreadyExists, "the name already exists");
-    }
+    const Result<StoreEntry> entry =
+        co_await batch.get_resolver().resolve_entry(operand.store_path, SymlinkMode::kNoFollow);
+    if (entry) co_return make_error(ErrorCode::kAlreadyExists, "the name already exists");
+    if (!entry.has_error_code(ErrorCode::kNotFound)) co_return entry.error();
   } else {
     RIDGE_CO_TRY(
         co_await session.get_namespace().create({.header = {.credentials = session.get_credentials()},

@@ -99,3 +99,25 @@ def test_download_keeps_acl(shared_cluster, tmp_path):
         pytest.skip("the file system has no ACLs")
     shared_cluster.run("cp", "-", path, stdin=b"new")
     assert os.getxattr(path, "system.posix_acl_access") == acl
+
+
+def test_failed_lookup_of_the_destination_is_not_its_absence(shared_cluster, store_directory, tmp_path):
+    shared_cluster.write_file(f"{store_directory}/namelist", b"of the source")
+    (tmp_path / "namelist").write_text("of the destination")
+    result = subprocess.run([*STRACE, "-f", "-P", tmp_path, "-e", "inject=%%stat:error=EIO",
+                             *make_command("cp", "-r", f"ridge:{store_directory}", tmp_path)],
+                            env=shared_cluster.environment, capture_output=True, timeout=COMMAND_TIMEOUT_S)
+    assert (os.listdir(tmp_path), (tmp_path / "namelist").read_text()) == (["namelist"], "of the destination")
+    assert result.returncode == 3 and b"Input/output error" in result.stderr.split(b"ridge: ")[-1]
+
+
+@pytest.mark.parametrize("suffix, copy_path", [("/.", ""), ("", "/input")])
+def test_later_source_directory_wins(shared_cluster, store_directory, tmp_path, suffix, copy_path):
+    for name, contents in (("earlier", os.urandom(4 * MIB)), ("later", b"later")):
+        (tmp_path / name / "input").mkdir(parents=True)
+        for index in range(8):
+            (tmp_path / name / "input" / str(index)).write_bytes(contents)
+    shared_cluster.run("cp", "-r", f"{tmp_path}/earlier/input{suffix}", f"{tmp_path}/later/input{suffix}",
+                       f"ridge:{store_directory}")
+    for index in range(8):
+        assert shared_cluster.read_file(f"{store_directory}{copy_path}/{index}")[:10] == b"later"

@@ -17,6 +17,7 @@ constexpr uint64_t kMaxBufferedBytes = 384 * kMiB;
 constexpr uint64_t kLargeFileBytes = 4 * kChunkSize;
 // Further directories are copied depth first, by the task that found them.
 constexpr uint64_t kMaxConcurrentDirectoryCount = 256;
+constexpr uint64_t kOperandPermitCount = UINT32_MAX;
 constexpr uint32_t kOwnerPermissions = 0700;
 constexpr uint32_t kSharedReadPermissions = 0055;
 
@@ -43,6 +44,8 @@ struct LinkedFile {
   std::optional<CopyNode> copy;
 };
 
+Status ignore_path_error(const Error& error) { return is_path_error(error) ? Status() : error; }
+
 class Copier {
  public:
   Copier(FileBatch& batch, const CopyArguments& arguments)
@@ -65,10 +68,12 @@ class Copier {
   }
 
   // Gives the same result for a path in the store and for that path through a mount.
-  Task<EndpointPath> find_underlying_path(const Operand& operand) {
+  Task<Result<EndpointPath>> find_underlying_path(const Operand& operand) {
     if (operand.has_store_prefix() || operand.store_path.empty()) co_return get_endpoint_path(operand);
+    if (operand.error && is_outage(*operand.error)) co_return *operand.error;
     const Result<StoreEntry> entry = co_await batch_.find_entry(operand, SymlinkMode::kFollow);
     if (entry) co_return EndpointPath{store_.get(), entry->path};
+    if (!operand.error && !is_path_error(entry.error())) co_return entry.error();
     co_return entry.has_error_code(ErrorCode::kNotFound) ? EndpointPath{store_.get(), operand.store_path}
                                                          : get_endpoint_path(operand);
   }
@@ -89,19 +94,23 @@ class Copier {
                            "the destination of several sources must be a directory: {}",
                            node ? operand.text : node.error().message);
     }
-    if (arguments_.is_recursive)
-      co_await find_destination_ancestors(co_await find_underlying_path(operand), is_directory);
+    if (!node && !node.has_error_code(ErrorCode::kNotFound)) {
+      destination_status_ = node.error();
+    } else if (arguments_.is_recursive) {
+      destination_status_ = co_await find_destination_ancestors(operand, is_directory);
+    }
     co_return {};
   }
 
-  Task<> find_destination_ancestors(EndpointPath destination, bool is_directory) {
+  Task<Status> find_destination_ancestors(const Operand& operand, bool is_directory) {
+    RIDGE_CO_ASSIGN(EndpointPath destination, co_await find_underlying_path(operand));
     ancestor_endpoint_ = destination.endpoint;
     std::string& path = destination.path;
     if (!is_directory) path = get_parent_prefix(path) + ".";
     for (;; path += "/..") {
       const Result<CopyNode> node = co_await ancestor_endpoint_->get_node(path, SymlinkMode::kFollow);
-      if (!node || (!destination_ancestors_.empty() && node->is_same_file(destination_ancestors_.back())))
-        co_return;
+      if (!node) co_return ignore_path_error(node.error());
+      if (!destination_ancestors_.empty() && node->is_same_file(destination_ancestors_.back())) co_return {};
       destination_ancestors_.push_back(*node);
     }
   }
@@ -109,7 +118,7 @@ class Copier {
   Task<Status> check_not_into_itself(const Operand& operand) {
     if (operand.error && !operand.store_path.empty() && ancestor_endpoint_ == store_.get())
       co_return *operand.error;
-    const EndpointPath source = co_await find_underlying_path(operand);
+    RIDGE_CO_ASSIGN(const EndpointPath source, co_await find_underlying_path(operand));
     if (source.endpoint != ancestor_endpoint_) co_return {};
     RIDGE_CO_ASSIGN(const CopyNode node,
                     co_await source.endpoint->get_node(source.path, SymlinkMode::kFollow));
@@ -152,11 +161,15 @@ class Copier {
     if (!item.target.link.name.empty()) item.target_directory = &*destination_directory_;
     item.is_sole_operand = arguments_.paths.size() == 1 && arguments_.list_path.empty();
     const bool is_first_with_target = target_names_.insert(item.target.link.name).second;
+    // The later source wins, as with cp(1), so an operand whose destination may overlap another runs alone.
+    const bool may_overlap = !is_first_with_target || item.target.link.name.empty();
+    const Semaphore::Permit permit = co_await operand_permits_.acquire(may_overlap ? kOperandPermitCount : 1);
     Result<CopyNode> node = co_await source.endpoint->get_node(
         source.path, arguments_.is_recursive ? SymlinkMode::kNoFollow : SymlinkMode::kFollow);
     if (!node) co_return co_await report_result(item, node.error());
     item.source = std::move(*node);
     Status check = co_await check_operand(operand, item, is_first_with_target);
+    if (check) check = destination_status_;
     if (check && arguments_.should_preserve && source.endpoint == store_.get()) {
       Session& session = batch_.get_session();
       check = co_await merge_partition_times(session.get_client().get_shard_caller(),
@@ -222,7 +235,7 @@ class Copier {
       co_return {};
     const Result<CopyNode> target = co_await destination_.endpoint->get_node(
         item.target.path, is_symlink ? SymlinkMode::kNoFollow : SymlinkMode::kFollow);
-    if (!target) co_return is_outage(target.error()) ? target.error() : Status();
+    if (!target) co_return ignore_path_error(target.error());
     if (has_one_endpoint && target->is_same_file(source)) co_return make_same_file_error();
     if (is_symlink) co_return co_await check_symlink_keeps_referent(item, *target);
     // The inode numbers of a mount are those of its store.
@@ -231,7 +244,7 @@ class Copier {
     const Result<StoreEntry> entry = co_await batch_.find_entry(
         co_await batch_.parse_operand(format_path(item.endpoint, source.location.path)),
         SymlinkMode::kFollow);
-    if (!entry) co_return is_outage(entry.error()) ? entry.error() : Status();
+    if (!entry) co_return ignore_path_error(entry.error());
     co_return entry->attributes.inode_id == target_id ? make_same_file_error() : Status();
   }
 
@@ -260,6 +273,7 @@ class Copier {
       co_return co_await check_not_referent(std::move(referents), target.attributes.inode_id);
     for (const std::string& path : referents.local_paths) {
       const Result<CopyNode> referent = co_await local_->get_node(path, SymlinkMode::kFollow);
+      if (!referent) RIDGE_CO_TRY(ignore_path_error(referent.error()));
       if (referent && referent->is_same_file(target)) co_return make_same_file_error();
     }
     co_return {};
@@ -275,6 +289,7 @@ class Copier {
       for (size_t symlink_count = 1; !target.starts_with('/'); ++symlink_count) {
         path = get_parent_prefix(path).append(target);
         const Result<std::string> next_target = co_await local_->read_symlink({{path}});
+        if (!next_target) RIDGE_CO_TRY(ignore_path_error(next_target.error()));
         if (!next_target || symlink_count == kMaxFollowedSymlinkCount) co_return SymlinkReferents();
         target = *next_target;
       }
@@ -442,6 +457,7 @@ class Copier {
   MountTable mount_table_;
 
   EndpointPath destination_;
+  Status destination_status_;                      // An error fails every operand.
   std::optional<CopyNode> destination_directory_;  // Set if the sources are copied into `destination_`.
   Endpoint* ancestor_endpoint_ = nullptr;
   std::vector<CopyNode> destination_ancestors_;
@@ -449,6 +465,7 @@ class Copier {
   absl::flat_hash_map<std::tuple<Endpoint*, uint64_t, InodeId, int64_t>, std::shared_ptr<LinkedFile>>
       linked_files_;
 
+  Semaphore operand_permits_{kOperandPermitCount};
   Semaphore file_permits_{FileBatch::kMaxConcurrentFileCount};
   Semaphore directory_permits_{kMaxConcurrentDirectoryCount};
   Semaphore memory_permits_{kMaxBufferedBytes};

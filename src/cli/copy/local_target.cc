@@ -82,6 +82,7 @@ Status LocalTarget::open() {
   if (is_descriptor_path(path_)) return open_in_place();
   struct stat existing{};
   bool does_exist = ::lstat(path_.c_str(), &existing) == 0;
+  if (!does_exist && errno != ENOENT) return make_write_error(errno, path_);
   if (does_exist && !target_.should_overwrite) return make_write_error(EEXIST, path_);
   if (S_ISLNK(existing.st_mode) && !target_.should_follow_symlink) does_exist = false;
   if (does_exist && S_ISLNK(existing.st_mode)) {
