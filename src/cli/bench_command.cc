@@ -1,5 +1,6 @@
 #include "cli/bench_command.h"
 
+#include <absl/strings/numbers.h>
 #include <unistd.h>
 
 #include <random>
@@ -24,6 +25,11 @@ const std::map<std::string, Workload>& get_workloads() {
       {"small", Workload::kSmall},   {"large", Workload::kLarge},   {"rewrite", Workload::kRewrite},
       {"shared", Workload::kShared}, {"steady", Workload::kSteady}, {"metadata", Workload::kMetadata}};
   return workloads;
+}
+
+Result<uint64_t> parse_seed(std::string_view text) {
+  if (uint64_t seed = 0; absl::SimpleAtoi(std::string(text), &seed)) return seed;
+  return make_error(ErrorCode::kInvalidArgument, "invalid seed '{}': expected a decimal integer", text);
 }
 
 // Adds an option whose values are the keys of `choices`.
@@ -106,8 +112,7 @@ void add_bench_command(CommandLine& command_line) {
   command.add_option("--workload", bench_options->workload_name, "The burst")
       ->required()
       ->check(CLI::IsMember(get_workloads()));
-  command.add_option("-N", options.data_mirror_count, "Data mirrors")
-      ->check(CLI::Range(1U, kMaxDataMirrorCount));
+  add_count_option(command, "-N", options.data_mirror_count, 1, kMaxDataMirrorCount, "Data mirrors");
   add_parsed_option(command, "--ec", options.geometry, parse_geometry, "Parity for each data mirror, as K+P");
   add_choice_option(command, "--sync", options.sync_mode,
                     {{"delayed", SyncMode::kDelayed}, {"immediate", SyncMode::kImmediate}},
@@ -116,38 +121,30 @@ void add_bench_command(CommandLine& command_line) {
       .add_option("--scale", options.workload.scale,
                   "Multiplies the file counts, and below 1 the process counts")
       ->check(CLI::Range(1e-6, 1000.0));
-  command.add_option("--storage", options.storage_count, "Storage servers (600 at scale 1)")
-      ->check(CLI::Range(1, 2000));
-  command.add_option("--meta", options.meta_count, "Metadata nodes (5 at scale 1)")->check(CLI::Range(1, 31));
-  command
-      .add_option("--clients", options.workload.client_count,
-                  "Client processes on all hosts (400 at scale 1)")
-      ->check(CLI::Range(1, 4000));
+  add_count_option(command, "--storage", options.storage_count, 1, 2000, "Storage servers (600 at scale 1)");
+  add_count_option(command, "--meta", options.meta_count, 1, 31, "Metadata nodes (5 at scale 1)");
+  add_count_option(command, "--clients", options.workload.client_count, 1, 4000,
+                   "Client processes on all hosts (400 at scale 1)");
   command.add_flag("--tls", options.is_tls_on_loopback_enabled,
                    "Use TLS although the cluster is on loopback");
   add_choice_option(command, "--interface", options.uses_mounts, {{"native", false}, {"mount", true}},
                     "The client library, or one mount for each client (default: native)");
-  command
-      .add_option("--bursts", options.workload.burst_count,
-                  "Bursts in a row; the result is that of the last (default: 1; 5 for `steady`)")
-      ->check(CLI::Range(1, 1000));
+  add_count_option(command, "--bursts", options.workload.burst_count, 1, 1000,
+                   "Bursts in a row; the result is that of the last (default: 1; 5 for `steady`)");
   add_parsed_option(command, "--idle", options.idle_period, parse_duration,
                     "Time without writes between two bursts");
   add_parsed_option(command, "--capacity", options.target_capacity_bytes, parse_size,
                     "Of each target (default: the whole file system)");
-  command.add_option("--seed", bench_options->seed, "Selects sizes and contents (default: random)");
+  add_parsed_option(command, "--seed", bench_options->seed, parse_seed,
+                    "Selects sizes and contents (default: random)");
   command.add_option("--directory", options.directory,
                      "Where the cluster's data goes (default: the working directory)");
-  command
-      .add_option("--depth", options.max_operation_count,
-                  "Files that a client has in progress (default: 256; 8 through a mount)")
-      ->check(CLI::Range(1, 16384));
+  add_count_option(command, "--depth", options.max_operation_count, 1, 16384,
+                   "Files that a client has in progress (default: 256; 8 through a mount)");
   add_parsed_option(command, "--window", options.max_byte_count, parse_size,
                     "Bytes that a client has in progress");
-  command
-      .add_option("--resync-share", options.resync_share_percent,
-                  "Percent of the clients' bytes that resync may write during a burst; 0 puts resync first")
-      ->check(CLI::Range(0, 10000));
+  add_count_option(command, "--resync-share", options.resync_share_percent, 0, 10000,
+                   "Percent of the clients' bytes that resync may write during a burst; 0 puts resync first");
   add_parsed_option(command, "--cache", options.target_cache_bytes, parse_size,
                     "Memory of each target for blobs that await resync");
   command.add_option("--client-setting", options.client_settings,
@@ -158,7 +155,8 @@ void add_bench_command(CommandLine& command_line) {
                    "Write each whole file of a burst under a temporary name, and then rename it");
   add_parsed_option(command, "--record-size", options.workload.record_size, parse_size,
                     "Of the `shared` workload");
-  command.add_option("--preload", options.workload.preloaded_file_count, "Files to store before the burst");
+  add_count_option(command, "--preload", options.workload.preloaded_file_count, 0, UINT32_MAX,
+                   "Files to store before the burst");
   add_parsed_option(command, "--preload-size", options.workload.preloaded_file_size, parse_size,
                     "Of each preloaded file (default: 64 bytes)");
   add_choice_option(command, "--fault", options.fault,
@@ -169,20 +167,17 @@ void add_bench_command(CommandLine& command_line) {
                     "Takes one node out until the burst is durable");
   add_parsed_option(command, "--fault-delay", options.fault_delay, parse_duration,
                     "From the start of the burst");
-  command
-      .add_option("--analyst-rate", options.analyst_reads_per_second,
-                  "Reads a second of the analysts on all hosts (default: 500)")
-      ->check(CLI::Range(1, 100'000));
+  add_count_option(command, "--analyst-rate", options.analyst_reads_per_second, 1, 100'000,
+                   "Reads a second of the analysts on all hosts (default: 500)");
   command.add_flag("--verify-each-burst", options.verifies_each_burst,
                    "In steady: protect each burst before the next, and read it back before its deletion");
   command.add_flag("--keep-files", options.keeps_files, "Leave the files in the cluster of --config");
   command.add_flag("--verify-only", options.is_verify_only,
                    "Only read back the files that a run with --keep-files and the same options left");
-  command.add_option("--hosts", options.host_count, "Hosts that run this command together")
-      ->check(CLI::Range(1, 1000));
+  add_count_option(command, "--hosts", options.host_count, 1, 1000, "Hosts that run this command together");
   command.add_flag("--analyst-host", options.has_analyst_host,
                    "The last host runs the only analyst, and no writers");
-  command.add_option("--host-index", options.host_index, "Of this host, from 0");
+  add_count_option(command, "--host-index", options.host_index, 0, 999, "Of this host, from 0");
 }
 
 }  // namespace ridge

@@ -1,5 +1,6 @@
 // key create, rotate, list and revoke.
 
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <charconv>
@@ -163,9 +164,17 @@ void add_key_commands(CommandLine& command_line) {
       ->required();
   create.add_option("--name", arguments->name, "Name of the key's holder, for logs");
   add_count_option(create, "--uid", arguments->user_id, 0, UINT32_MAX, "User id of a user key");
-  create.add_option("--gid", arguments->group_ids, "Group ids of a user key, the primary one first")
-      ->delimiter(',')
-      ->allow_extra_args(false);
+  const auto add_group_ids = [arguments](const std::string& list) {
+    for (const std::string& text : std::vector<std::string>(absl::StrSplit(list, ','))) {
+      const Result<uint32_t> group_id = parse_count(text, 0, UINT32_MAX);
+      if (!group_id) throw CLI::ValidationError(group_id.error().message);
+      arguments->group_ids.push_back(*group_id);
+    }
+  };
+  create.add_option("--gid", "Group ids of a user key, the primary one first")
+      ->type_name("N,...")
+      ->take_all()
+      ->each(add_group_ids);
 
   CLI::App& rotate = command_line.add_command(
       "key rotate", "Write a new key for the holder of another; the old one works until it is revoked",

@@ -252,3 +252,16 @@ def test_key_and_data_files_are_private_whatever_the_umask(start_cluster: Callab
     for node in cluster.list_nodes().values():
         Path(node["data_directory"]).chmod(0o755)
     assert list_exposed_files(cluster.directory) == []
+
+
+@pytest.mark.parametrize("group_ids", ["", "100,", ",100", "0x64", "-1", "4294967296"])
+def test_malformed_group_id_is_a_usage_error(shared_cluster: Cluster, tmp_path: Path, group_ids: str) -> None:
+    result = run_ridge("key", "create", tmp_path / "key", "--role", "user", "--uid", 1001, "--gid", group_ids,
+                       "--config", shared_cluster.directory / "node.toml", exit_code=2)
+    assert b"--gid" in result.stderr and not list(tmp_path.iterdir())
+
+
+def test_group_ids_are_decimal(shared_cluster: Cluster) -> None:
+    user = KeyHolder(shared_cluster, "create", "--role", "user", "--uid", 1001, "--gid", "0100,7", "--gid", 9)
+    [key] = [key for key in shared_cluster.run_json("key", "list") if key["key_id"] == user.key_id]
+    assert key["gids"] == [100, 7, 9]
