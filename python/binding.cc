@@ -28,7 +28,8 @@ constexpr size_t kMaxUnfinishedBytes = size_t{112} << 20;
 
 using SharedClient = std::shared_ptr<ridgefs::Client>;
 
-// Runs `function` on a thread of its own, which finishes alone if a signal handler raises an exception.
+// Runs `function` on a thread of its own, which finishes alone if a signal handler raises an exception. So
+// `function` must change nothing that has a name.
 template <typename Function>
 auto call_interruptibly(Function function) {
   std::packaged_task<decltype(function())()> task(std::move(function));
@@ -314,14 +315,37 @@ Object connect_client(PyObject* /*module*/, PyObject* arguments) {
       }));
 }
 
+// A call that runs the signal handlers while it waits without the GIL.
+struct InterruptibleCall {
+  static int run_signal_handlers(void* context) {
+    auto& call = *static_cast<InterruptibleCall*>(context);
+    acquire_gil(call.thread_state);
+    call.is_interrupted = PyErr_CheckSignals() < 0;
+    PyEval_SaveThread();
+    return static_cast<int>(call.is_interrupted);
+  }
+
+  PyThreadState* thread_state = PyThreadState_Get();
+  bool is_interrupted = false;  // A handler has raised an exception.
+};
+
 Object open_file(PyObject* client, PyObject* arguments) {
   const char* path = nullptr;
   int flags = 0;
   parse_tuple(arguments, "yi", path, flags);
-  return Class<SharedFile>::create_instance(
-      call_interruptibly([client = Class<SharedClient>::get_value(client), path = std::string(path), flags] {
-        return client->open(path, flags);
-      }));
+  InterruptibleCall call;
+  std::optional<File> file = call_without_gil([&]() -> std::optional<File> {
+    try {
+      File opened = Class<SharedClient>::get_value(client)->open(
+          path, flags, 0666, InterruptibleCall::run_signal_handlers, &call);
+      if (!call.is_interrupted) return opened;
+    } catch (const ridgefs::Error&) {
+      if (!call.is_interrupted) throw;
+    }
+    return std::nullopt;
+  });
+  if (!file) throw PendingException();
+  return Class<SharedFile>::create_instance(std::move(*file));
 }
 
 Object open_unnamed_file(PyObject* client, PyObject* arguments) {

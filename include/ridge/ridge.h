@@ -166,6 +166,10 @@ void ridge_free_queue(ridge_queue* queue);
 
 // `flags` are those of open(2): the access mode, O_CREAT, O_EXCL, O_TRUNC and O_APPEND.
 int ridge_open(ridge_client* client, const char* path, int flags, uint32_t mode, ridge_file** file);
+// Like ridge_open(), but the calling thread calls `should_cancel(context)` every 100 ms while it waits. A
+// nonzero result cancels the open, which fails with EINTR. It may have created or truncated the file by then.
+int ridge_open_cancellable(ridge_client* client, const char* path, int flags, uint32_t mode,
+                           int (*should_cancel)(void* context), void* context, ridge_file** file);
 // Opens an empty, unnamed file for reading and writing, which ridge_publish() gives the name `path`.
 int ridge_open_unnamed(ridge_client* client, const char* path, uint32_t mode, ridge_file** file);
 // Syncs the file, and atomically replaces whatever has its name.

@@ -178,9 +178,11 @@ class Client {
     internal::check_status(ridge_create_queue(client_.get(), &queue));
     return Queue(queue);
   }
-  File open(const std::string& path, int flags = O_RDONLY, uint32_t mode = 0666) {
+  File open(const std::string& path, int flags = O_RDONLY, uint32_t mode = 0666,
+            int (*should_cancel)(void* context) = nullptr, void* context = nullptr) {
     ridge_file* file = nullptr;
-    internal::check_status(ridge_open(client_.get(), path.c_str(), flags, mode, &file));
+    internal::check_status(
+        ridge_open_cancellable(client_.get(), path.c_str(), flags, mode, should_cancel, context, &file));
     return File(file);
   }
   File open_unnamed(const std::string& path, uint32_t mode = 0666) {

@@ -47,11 +47,22 @@ def make_change_error(path: str) -> OSError:
     return OSError(errno.EBUSY, f"{path}: the file changed during every attempt to read it")
 
 
+def _check_inode(path: str, inode: int | None, expected_inode: int | None) -> None:
+    if inode != expected_inode:
+        raise OSError(errno.ESTALE, "the name was replaced after the file was first opened", path)
+
+
 class RawFile(io.RawIOBase):
     """An unbuffered file. Every read sees all that any client saved before it; `close` and `sync` save.
 
     Without `autocommit` the file has no name until `commit`, as fsspec's transactions require.
     """
+
+    # At exit, a buffer's finalizer may write and close the file after Python has cleared the globals of all
+    # modules and the builtins. So the methods that it calls use only attributes.
+    _get_process_id = staticmethod(os.getpid)
+    _base_class = io.RawIOBase
+    _SEEK_SET, _SEEK_CUR, _SEEK_END = os.SEEK_SET, os.SEEK_CUR, os.SEEK_END
 
     def __init__(self, fs: RidgeFileSystem, path: str, mode: str, autocommit: bool = True) -> None:
         self._is_open = False
@@ -61,6 +72,9 @@ class RawFile(io.RawIOBase):
         if self.mode not in _OPEN_FLAGS:
             raise ValueError(f"mode is {mode!r}, but must be one of {', '.join(_OPEN_FLAGS)}")
         self._flags = _OPEN_FLAGS[self.mode]
+        self._is_readable = self._flags & os.O_ACCMODE != os.O_WRONLY
+        self._is_writable = self._flags & os.O_ACCMODE != os.O_RDONLY
+        self._is_appending = self._flags & os.O_APPEND != 0
         self._is_unnamed = not autocommit and self.mode != "rb"
         if self._is_unnamed and not self.mode.startswith("w"):
             raise ValueError(f"mode {mode!r} is not supported in a transaction")
@@ -72,15 +86,14 @@ class RawFile(io.RawIOBase):
         self._process_id = os.getpid()
         self._is_open = True
         self._inode = self._handle.get_attributes().inode if self.mode == "rb" else None
-        self._position = self.size if self._flags & os.O_APPEND else 0
+        self._position = self.size if self._is_appending else 0
 
     @property
     def _file(self) -> _binding.File:
         """A forked child opens a read-only file again."""
         if self._inode is not None and self._is_open and self._process_id != os.getpid():
             handle = get_client(self.fs.settings).open(encode_path(self.path), self._flags)
-            if handle.get_attributes().inode != self._inode:
-                raise OSError(errno.ESTALE, "the name was replaced after the parent opened it", self.path)
+            _check_inode(self.path, handle.get_attributes().inode, self._inode)
             self._handle, self._process_id = handle, os.getpid()
         return self._handle
 
@@ -93,10 +106,10 @@ class RawFile(io.RawIOBase):
         return self._file.get_attributes().data_generation
 
     def readable(self) -> bool:
-        return self._flags & os.O_ACCMODE != os.O_WRONLY
+        return self._is_readable
 
     def writable(self) -> bool:
-        return self._flags & os.O_ACCMODE != os.O_RDONLY
+        return self._is_writable
 
     def seekable(self) -> bool:
         return True
@@ -105,11 +118,11 @@ class RawFile(io.RawIOBase):
         return self._position
 
     def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
-        if whence == os.SEEK_CUR:
+        if whence == self._SEEK_CUR:
             offset += self._position
-        elif whence == os.SEEK_END:
+        elif whence == self._SEEK_END:
             offset += self.size
-        elif whence != os.SEEK_SET:
+        elif whence != self._SEEK_SET:
             raise ValueError(f"whence is {whence}, but must be 0, 1 or 2")
         if offset < 0:
             raise OSError(errno.EINVAL, f"cannot seek to the negative offset {offset}", self.path)
@@ -172,7 +185,7 @@ class RawFile(io.RawIOBase):
 
     def write(self, data: ReadableBuffer, /) -> int:
         # An append leaves the position at its end. The size is read first, so that no error follows a write.
-        offset = self.size if self._flags & os.O_APPEND else self._position
+        offset = self.size if self._is_appending else self._position
         size = self._file.write(data, offset)
         if size > 0:
             self._position = offset + size
@@ -190,7 +203,7 @@ class RawFile(io.RawIOBase):
     def close(self) -> None:
         if self.closed:
             return
-        super().close()
+        self._base_class.close(self)
         if self._is_open and self._is_unnamed:
             self._file.sync()
         else:
@@ -206,17 +219,17 @@ class RawFile(io.RawIOBase):
         """Releases the handle, which deletes an unnamed file."""
         if self._is_open:
             self._is_open = False
-            if self._inode is None or self._process_id == os.getpid():
+            if self._inode is None or self._process_id == self._get_process_id():
                 self._file.close()
 
     def _dealloc_warn(self, source: object) -> None:
         """The io module's wrappers call this before their finalizer closes the file, which drops errors."""
-        if self._is_open and self.writable() and self._process_id == os.getpid():
+        if self._is_open and self.writable() and self._process_id == self._get_process_id():
             self._file.stop_reporting()
 
     def __del__(self) -> None:
         self._dealloc_warn(self)
-        super().__del__()
+        self._base_class.__del__(self)
 
     def __repr__(self) -> str:
         return f"<ridgefs.RawFile {self.path!r}, mode {self.mode!r}>"
@@ -294,10 +307,11 @@ class _DirectReadMixin:
 
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
-        self._position_lock = threading.RLock()
+        # By process id, because another thread may hold the parent's lock at the time of a fork.
+        self._position_locks: dict[int, threading.RLock] = {}
 
     def _call_raw(self, method: Callable[[Any], Value], argument: Any) -> Value:
-        with self._position_lock:
+        with self._position_locks.setdefault(os.getpid(), threading.RLock()):
             self.flush()
             return method(argument)
 
@@ -340,6 +354,54 @@ class _DirectReaderWriter(_DirectReadMixin, _ReaderWriter):  # type: ignore[misc
     pass
 
 
+class CompressedWriter(io.BufferedIOBase):
+    """Forwards to a compression layer, whose own `close` would leave `file` and its errors to a finalizer."""
+
+    def __init__(self, layer: Any, file: Any) -> None:
+        self._layer, self._file = layer, file
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._layer, name)
+
+    @property
+    def closed(self) -> bool:
+        return bool(self._file.closed)
+
+    def writable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return bool(self._layer.seekable())
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> Any:
+        return self._layer.seek(offset, whence)
+
+    def tell(self) -> Any:
+        return self._layer.tell()
+
+    def write(self, data: ReadableBuffer, /) -> Any:
+        return self._layer.write(data)
+
+    def flush(self, *arguments: Any) -> None:
+        self._layer.flush(*arguments)
+
+    def close(self) -> None:
+        try:
+            self._layer.close()
+        finally:
+            self._file.close()
+
+    def _dealloc_warn(self, source: object) -> None:
+        self._file._dealloc_warn(source)
+
+    def __del__(self) -> None:
+        self._dealloc_warn(self)
+        try:
+            self.close()
+        except OSError:  # The file is flagged instead.
+            pass
+
+
 class CachingReader(AbstractBufferedFile):  # type: ignore[misc]
     """Reads through one of fsspec's block caches, for a caller that names a `cache_type`."""
 
@@ -371,10 +433,14 @@ def add_buffer(raw: RawFile, block_size: int | None) -> io.IOBase:
 def _get_reopen_call(raw: RawFile, block_size: int | None, position: int) -> tuple[Any, ...]:
     if raw.writable():
         raise TypeError(f"cannot pickle {raw.path!r}, which is open for writing")
-    return _reopen_file, (raw.fs, raw.path, block_size, position)
+    return _reopen_file, (raw.fs, raw.path, block_size, position, raw._inode)
 
 
-def _reopen_file(fs: RidgeFileSystem, path: str, block_size: int | None, position: int) -> io.IOBase:
-    file = add_buffer(RawFile(fs, path, "rb"), block_size)
+def _reopen_file(fs: RidgeFileSystem, path: str, block_size: int | None, position: int,
+                 inode: int | None = None) -> io.IOBase:
+    """A pickle of release 0.5.0 has no `inode`."""
+    raw = RawFile(fs, path, "rb")
+    _check_inode(path, raw._inode, inode or raw._inode)
+    file = add_buffer(raw, block_size)
     file.seek(position)
     return file

@@ -23,7 +23,7 @@ from ridgefs import _binding, local_transfer, patterns, ranges
 from ridgefs.connection import (Request, Settings, decode_name, encode_path, execute_requests,
                                 raise_first_error)
 from ridgefs.errors import MISSING_ERRORS, convert_read_errors
-from ridgefs.file import CachingReader, RawFile, add_buffer
+from ridgefs.file import CachingReader, CompressedWriter, RawFile, add_buffer
 from ridgefs.path_pairs import PairVisitor, convert_paths
 from ridgefs.transaction import LayeredFile, RidgeTransaction
 
@@ -216,6 +216,13 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             depth += 1
         return dict(sorted(found.items())) if detail else sorted(found)
 
+    def walk(self, path: Path, *arguments: Any, is_subdirectory: bool = False, **options: Any) -> Any:
+        """Like `find`, it does not descend into symbolic links. The inherited method recurses into this."""
+        with convert_read_errors():
+            if is_subdirectory and stat.S_ISLNK(self._find_mode(path, _binding.NO_FOLLOW)):
+                return
+        yield from super().walk(path, *arguments, is_subdirectory=True, **options)
+
     def du(self, path: Path, total: bool = True, maxdepth: int | None = None, withdirs: bool = False,
            **options: Any) -> int | dict[str, int]:
         infos = self.find(path, maxdepth, withdirs, detail=True)
@@ -291,7 +298,12 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
                     file = self._open_unnamed(files, path, mode, block_size, compression, **options)
                     return file.layers[-1]
             options.setdefault("autocommit", True)
-        return super().open(path, mode, block_size, cache_options, compression, **options)
+        compression = get_compression(self._strip_protocol(path), compression)
+        # For a text mode, the inherited method calls this one with the binary mode.
+        if compression is None or mode.startswith("r") or "b" not in mode:
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        file = super().open(path, mode, block_size, cache_options, **options)
+        return CompressedWriter(compr[compression](file, mode=mode[0]), file)
 
     def _open_unnamed(self, files: list[Any], path: Path, mode: str, block_size: int | None = None,
                       compression: str | None = None, **options: Any) -> LayeredFile:

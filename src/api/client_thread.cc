@@ -17,6 +17,7 @@ namespace {
 
 // Each save has its own timeouts. This one is for a loop thread that the application blocks.
 constexpr Duration kExitTimeout = 10min;
+constexpr Duration kCancellationPollInterval = 100ms;
 
 std::atomic<bool> have_threads_stopped = false;
 std::mutex threads_mutex;  // Held with block_fork().
@@ -47,6 +48,16 @@ void stop_all_threads() {
 }
 
 thread_local bool has_run_exit_handler = false;  // Since its last registration.
+
+// Sets `ended` when `task` has finished, and cancels `task` if another caller sets it first.
+Task<Status> run_until_ended(Task<Status> task, std::shared_ptr<std::optional<Event>> ended) {
+  const absl::Cleanup destroy_event = [&] { ended->reset(); };
+  std::optional<Status> status;
+  TaskGroup group;
+  group.spawn(store_result(std::move(task), status, &ended->emplace()));
+  co_await (*ended)->wait();
+  co_return status.value_or(Error{ErrorCode::kInterrupted, "the call was cancelled"});
+}
 
 void save_writes_at_exit() {
   has_run_exit_handler = true;
@@ -105,6 +116,21 @@ Result<std::shared_ptr<ClientThread>> ClientThread::connect(ClientOptions option
   std::shared_ptr<ClientThread> thread(new ClientThread(options.write_buffer_bytes));
   RIDGE_TRY(thread->run_task([&] { return thread->open_client(std::move(options)); }));
   return thread;
+}
+
+Status ClientThread::run_cancellable_task(absl::FunctionRef<Task<Status>()> function,
+                                          absl::FunctionRef<bool()> should_cancel) {
+  const auto ended = std::make_shared<std::optional<Event>>();  // Only the loop thread uses the event.
+  const auto make_task = [&] { return run_until_ended(function(), ended); };
+  std::future<Status> status = start_task(make_task);
+  while (status.wait_for(kCancellationPollInterval) == std::future_status::timeout) {
+    if (!should_cancel()) continue;
+    post([ended] {
+      if (*ended) (*ended)->set();
+    });
+    break;
+  }
+  return status.get();
 }
 
 Task<Status> ClientThread::open_client(ClientOptions options) {

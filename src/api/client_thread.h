@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sys/types.h>
 
 #include <future>
@@ -21,14 +22,12 @@ class ClientThread {
   // Runs the task that `function` returns on the loop thread, and returns its result, which is not void.
   template <typename Function>
   auto run_task(Function function) {
-    renew_exit_handler();
-    std::promise<decltype(function().await_resume())> promise;
-    auto future = promise.get_future();
-    runtime_.post([this, &function, promise = std::move(promise)]() mutable {
-      tasks_.spawn(fulfill_promise(function(), std::move(promise)));
-    });
-    return future.get();
+    return start_task(function).get();
   }
+  // Like run_task(), but polls `should_cancel` on the calling thread. Once that returns true, it destroys an
+  // unfinished task and returns kInterrupted.
+  Status run_cancellable_task(absl::FunctionRef<Task<Status>()> function,
+                              absl::FunctionRef<bool()> should_cancel);
   // Calls `function` on the loop thread, in the order of posting.
   void post(absl::AnyInvocable<void()> function) { runtime_.post(std::move(function)); }
 
@@ -49,6 +48,17 @@ class ClientThread {
   static void renew_exit_handler();
   explicit ClientThread(uint64_t write_buffer_bytes);
 
+  // `function` must outlive the task.
+  template <typename Function>
+  auto start_task(Function& function) -> std::future<decltype(function().await_resume())> {
+    renew_exit_handler();
+    std::promise<decltype(function().await_resume())> promise;
+    auto future = promise.get_future();
+    runtime_.post([this, &function, promise = std::move(promise)]() mutable {
+      tasks_.spawn(fulfill_promise(function(), std::move(promise)));
+    });
+    return future;
+  }
   // The task is destroyed before the caller continues, because it may refer to the caller's locals.
   template <typename T>
   static Task<> fulfill_promise(Task<T> task, std::promise<T> promise) {

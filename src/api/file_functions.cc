@@ -49,12 +49,15 @@ Task<Status> store_handle(ridge_file& file, Task<Result<OpenFile>> open) {
 
 // `open` takes the new ridge_file and returns a Task<Result<OpenFile>>.
 template <typename Open>
-int create_file(ridge_client* client, const char* path, int flags, ridge_file** file, Open open) {
+int create_file(
+    ridge_client* client, const char* path, int flags, ridge_file** file, Open open,
+    absl::FunctionRef<bool()> should_cancel = [] { return false; }) {
   return call_with_object(client, [&] {
     if (path == nullptr || file == nullptr) return report_null_argument("path or file");
     *file = nullptr;
     auto new_file = std::make_unique<ridge_file>(client->thread, flags, parse_path(path));
-    const Status status = client->thread->run_task([&] { return store_handle(*new_file, open(*new_file)); });
+    const Status status = client->thread->run_cancellable_task(
+        [&] { return store_handle(*new_file, open(*new_file)); }, should_cancel);
     if (status) *file = new_file.release();
     return report_status(status);
   });
@@ -130,14 +133,21 @@ Task<Status> close_handle(ridge_file& file) {
 }  // namespace
 
 int ridge_open(ridge_client* client, const char* path, int flags, uint32_t mode, ridge_file** file) {
+  return ridge_open_cancellable(client, path, flags, mode, nullptr, nullptr, file);
+}
+
+int ridge_open_cancellable(ridge_client* client, const char* path, int flags, uint32_t mode,
+                           int (*should_cancel)(void* context), void* context, ridge_file** file) {
   if ((flags & ~kSupportedOpenFlags) != 0) {
     return report_failure(EINVAL,
                           fmt::format("open flags {:#o} are not supported", flags & ~kSupportedOpenFlags));
   }
-  return create_file(client, path, flags, file, [&](const ridge_file& new_file) {
+  const auto open = [&](const ridge_file& new_file) {
     ClientThread& thread = *client->thread;
     return thread.get_client().open_file(thread.get_credentials(), new_file.path, flags, mode);
-  });
+  };
+  return create_file(client, path, flags, file, open,
+                     [&] { return should_cancel != nullptr && should_cancel(context) != 0; });
 }
 
 int ridge_open_unnamed(ridge_client* client, const char* path, uint32_t mode, ridge_file** file) {

@@ -1,5 +1,7 @@
 """The binding at exit, under signals, and with the caller's buffers."""
 
+import errno
+import pickle
 import subprocess
 import sys
 
@@ -7,6 +9,7 @@ import pytest
 
 from api_environment import PACKAGE_DIRECTORY, connect_file_system
 from harness import COMMAND_TIMEOUT_S, wait_until
+from known_issues import check_outcome, mark_known_issue
 
 PRELUDE = """
 import os, signal, sys, threading, ridgefs
@@ -105,3 +108,95 @@ os._exit(0)
     assert start_python(cluster, program).wait(COMMAND_TIMEOUT_S) == 0
     cluster.run("rm", "-r", "ridge:/read", "ridge:/written", "ridge:/tree")
     wait_until(lambda: cluster.get_status()["file_count"] == 0, "the files are deleted", timeout_s=100)
+
+
+@pytest.mark.parametrize("mode", ["w", "a", "w+"])
+@pytest.mark.parametrize("holder", ["__main__", "builtins", "os", "sys"])
+def test_exit_saves_the_buffer_of_an_open_file(shared_cluster, store_directory, mode, holder):
+    program = """
+import typing
+class Station:
+    def __init__(self): pass
+typing.List[Station]  # Its cache keeps the globals alive until Python has cleared the modules.
+sys.modules[sys.argv[3]].output = fs.open(sys.argv[1], sys.argv[2])
+sys.modules[sys.argv[3]].output.write("contents")
+"""
+    path = f"{store_directory}/file"
+    assert start_python(shared_cluster, program, path, mode, holder).wait(COMMAND_TIMEOUT_S) == 0
+    assert shared_cluster.read_file(path) == b"contents"
+
+
+def test_interrupted_open_has_no_later_effect(start_cluster):
+    program = """
+print(flush=True)
+sys.stdin.readline()
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+try:
+    signal.alarm(1)
+    fs.open("/file", "wb")
+except KeyboardInterrupt:
+    print(flush=True)
+sys.stdin.readline()
+fs.exists("/file")
+fs.pipe("/other", b"contents")
+"""
+    cluster = start_cluster(storage_count=1)
+    cluster.write_file("/file", b"contents")
+    with start_python(cluster, program, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as caller:
+        for action in ("kill", "start"):
+            caller.stdout.readline()
+            cluster.run_local(action, "meta-0")
+            caller.stdin.write(b"\n")
+    assert cluster.read_file("/file") == b"contents"
+
+
+def test_forked_child_reads_a_file_that_a_thread_was_reading(shared_cluster, store_directory):
+    program = """
+file, is_reading, has_forked = fs.open(sys.argv[1]), threading.Event(), threading.Event()
+read = file.raw.read
+def read_until_fork(size):
+    file.raw.read = read
+    is_reading.set()
+    has_forked.wait()
+file.raw.read = read_until_fork
+threading.Thread(target=file.read).start()
+is_reading.wait()
+if os.fork() == 0:
+    signal.alarm(120)
+    os._exit(int(file.read() != b"contents"))
+has_forked.set()
+sys.exit(os.wait()[1] != 0)
+"""
+    shared_cluster.write_file(f"{store_directory}/file", b"contents")
+    assert start_python(shared_cluster, program, f"{store_directory}/file").wait(COMMAND_TIMEOUT_S) == 0
+
+
+def test_pickled_file_refuses_another_file_with_its_name(shared_cluster, store_directory):
+    fs, path = connect_file_system(shared_cluster), f"{store_directory}/file"
+    fs.pipe({path: b"first", f"{path}.new": b"second"})
+    with fs.open(path) as file:
+        pickled_file = pickle.dumps(file)
+    assert pickle.loads(pickled_file).read() == b"first"
+    fs.mv(f"{path}.new", path)
+    with pytest.raises(OSError) as raised:
+        pickle.loads(pickled_file)
+    assert raised.value.errno == errno.ESTALE
+
+
+def test_walk_does_not_descend_into_links(shared_cluster, shared_mounts, store_directory):
+    root = shared_mounts[0] / store_directory[1:]
+    (root / "directory").mkdir()
+    (root / "directory/cycle").symlink_to("..")
+    assert [*connect_file_system(shared_cluster).walk(store_directory)] == [
+        (store_directory, ["directory"], []), (f"{store_directory}/directory", ["cycle"], [])]
+
+
+@mark_known_issue("a client keeps the umask from the time of its connection")
+def test_later_umask_applies(shared_cluster, store_directory):
+    program = """
+os.umask(0o077)
+fs.pipe(sys.argv[1], b"private")
+"""
+    path = f"{store_directory}/file"
+    assert start_python(shared_cluster, program, path, umask=0o022).wait(COMMAND_TIMEOUT_S) == 0
+    check_outcome(connect_file_system(shared_cluster).info(path)["mode"] & 0o777, 0o600)
