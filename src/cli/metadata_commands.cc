@@ -89,12 +89,26 @@ Status check_majority_remains(const ClusterMap& map, const std::vector<MetaNodeI
   return {};
 }
 
-// Repair waits for the other servers, and resync for the files whose only fresh copy is on one server.
-Task<Result<WaitResult>> wait_for_redundancy(ClusterConnection& connection, WaitOptions options) {
+// Each wait can take hours, and another node can fail meanwhile. So they are repeated until the conditions of
+// all hold together. `stopped_ids` and `name` are those of check_majority_remains().
+Task<Result<WaitResult>> wait_for_redundancy(std::vector<MetaNodeId> stopped_ids, std::string name,
+                                             ClusterConnection& connection, WaitOptions options) {
   options.is_for_maintenance = true;
-  RIDGE_CO_ASSIGN(const WaitResult result, co_await wait_for_repair(connection, options));
-  if (result.outcome != WaitOutcome::kProtected) co_return result;
-  co_return co_await wait_for_resync(connection, std::move(options));
+  while (true) {
+    if (!stopped_ids.empty()) RIDGE_CO_TRY(co_await wait_for_metadata_health(connection, options.deadline));
+    const std::shared_ptr<const ClusterMap> map = connection.get_map();
+    WaitResult result;
+    // Repair waits for the other servers, and resync for the files whose only fresh copy is on one server.
+    for (const auto wait : {wait_for_repair, wait_for_resync, wait_for_repair}) {
+      RIDGE_CO_ASSIGN(result, co_await wait(connection, options));
+      if (result.outcome != WaitOutcome::kProtected) co_return result;
+    }
+    const bool is_healthy = stopped_ids.empty() || co_await check_metadata_health(connection);
+    RIDGE_CO_TRY(check_majority_remains(*connection.get_map(), stopped_ids, name));
+    if (is_healthy && has_same_intact_blobs(*map, *connection.get_map())) co_return result;
+    if (get_time() >= options.deadline)
+      co_return Error{ErrorCode::kTimeout, "timeout: another node has failed"};
+  }
 }
 
 Task<Result<ExitCode>> run_wait_to_stop(std::shared_ptr<ServerSelection> selection, ClusterContext context) {
@@ -112,8 +126,8 @@ Task<Result<ExitCode>> run_wait_to_stop(std::shared_ptr<ServerSelection> selecti
   for (const MetaNodeInfo& node : map->meta_nodes) {
     if (std::ranges::count(names, node.name) > 0) meta_node_ids.push_back(node.id);
   }
-  RIDGE_CO_TRY(check_majority_remains(*map, meta_node_ids,
-                                      selection->names.empty() ? selection->domain_name : names.front()));
+  const std::string name = selection->names.empty() ? selection->domain_name : names.front();
+  RIDGE_CO_TRY(check_majority_remains(*map, meta_node_ids, name));
   const bool is_meta_node = !meta_node_ids.empty();
   if (!check_server_name(*map, names.front())) {
     if (is_meta_node) co_return co_await run_metadata_wait(context);
@@ -121,8 +135,7 @@ Task<Result<ExitCode>> run_wait_to_stop(std::shared_ptr<ServerSelection> selecti
                          "no node is named {:?}; see 'ridge server list' and 'ridge metadata list'",
                          names.front());
   }
-  if (is_meta_node) RIDGE_CO_TRY(co_await wait_for_metadata_health(connection, context.deadline));
-  co_return co_await run_cluster_wait(wait_for_redundancy, context);
+  co_return co_await run_cluster_wait(std::bind_front(wait_for_redundancy, meta_node_ids, name), context);
 }
 
 // Fails if no node answers.

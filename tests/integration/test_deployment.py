@@ -1,10 +1,13 @@
 """The rolling restart of docs/deployment.md, and the errors of a node that cannot start."""
 
+import contextlib
+import os
+import pty
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from harness import COMMAND_TIMEOUT_S, Cluster, run_ridge
+from harness import COMMAND_TIMEOUT_S, Cluster, run_ridge, wait_until
 
 
 def test_rolling_restart_keeps_files_available(start_cluster: Callable[..., Cluster]) -> None:
@@ -26,6 +29,37 @@ def test_wait_to_stop_waits_for_stopped_peer(start_cluster: Callable[..., Cluste
     assert b"timeout" in cluster.run("wait-to-stop", f"{role}-0", "--timeout", "1s", exit_code=1).stderr
     cluster.run_local("start", f"{role}-1")
     cluster.run("wait-to-stop", f"{role}-0", "--timeout", "2m")
+
+
+def test_wait_to_stop_notices_a_later_metadata_failure(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2, meta_count=3)
+    host = cluster.list_nodes()["meta-0"]["address"].split(":")[0]
+    cluster.spawn("storage", "--config", cluster.directory / "node.toml", "--name", "meta-0",
+                  "--address", f"{host}:19500", "--target", tmp_path)
+    wait_until(lambda: len(cluster.run_json("server", "list")) == 3, "the storage server meta-0 has joined")
+    cluster.run("resync", "pause")
+    cluster.write_file("/file", b"contents")
+    terminal, stderr = pty.openpty()
+    waiter = cluster.spawn("wait-to-stop", "meta-0", "--timeout", "4m", stderr=stderr)
+    os.close(stderr)
+
+    def wait_for_progress(expected_text):
+        text = b""
+        with contextlib.suppress(OSError):  # The command has ended.
+            while expected_text not in text:
+                text += screen.read(100)
+        assert expected_text in text
+
+    with open(terminal, "rb", buffering=0) as screen:
+        wait_for_progress(b"1 files pending")
+        cluster.run_local("kill", "meta-1")
+        cluster.run("resync", "resume")
+        wait_for_progress(b"meta-1")
+        assert waiter.poll() is None
+        cluster.run_local("start", "meta-1")
+        with contextlib.suppress(OSError):
+            screen.readall()
+    assert waiter.wait(COMMAND_TIMEOUT_S) == 0
 
 
 def test_wait_commands_outlast_the_connect_timeout(start_cluster: Callable[..., Cluster]) -> None:
