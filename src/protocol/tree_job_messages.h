@@ -45,19 +45,21 @@ struct TreeJobProgress {
   uint64_t success_count = 0;
   uint64_t failure_count = 0;
   TreeTotals totals;
-  bool was_cancelled = false;  // The run has skipped some entries.
+  bool was_cancelled =
+      false;  // The run has skipped some entries, after `should_cancel` or a rename of the root.
 };
 
 struct PollTreeJobReply {
   TreeJobProgress progress;
-  // They follow the acknowledged ones of `progress.run_id`. A job discards the events that exceed its buffer
-  // while nobody polls it.
+  // They follow the acknowledged ones of `progress.run_id`.
   std::vector<TreeEvent> events;
   std::optional<Error> stall_cause;  // The job is waiting for a shard that has not answered for a minute.
   bool is_finished = false;          // No step can take effect any more, and no further event follows.
+  uint64_t challenge = 0;            // For the next poll. Since format version 6.
 };
 
-// Waits briefly for events or the job's end. Safe to retry.
+// Waits briefly for events or the job's end. A job changes nothing that it lists after the last poll. Safe to
+// retry.
 // Errors: kNotFound if the job is another key's, or was forgotten, or a restore or override has cancelled it.
 struct PollTreeJobRequest {
   static constexpr MethodId kMethod = 541;
@@ -69,6 +71,7 @@ struct PollTreeJobRequest {
   uint64_t received_event_count = 0;  // Of `run_id`.
   bool should_cancel = false;
   bool should_forget = false;  // The sender has seen `is_finished`.
+  uint64_t challenge = 0;      // Of the last reply. It proves that the sender was running after that reply.
 };
 
 // Returns the totals that need no job. It needs read and search access to a directory. Safe to retry.

@@ -1,17 +1,22 @@
 """`ridge rm -r` and `ridge du`, which run as jobs on the metadata servers."""
 
+import contextlib
 import os
 import pty
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 from file_trees import write_files
 from harness import COMMAND_TIMEOUT_S, parse_json_lines, run_ridge, wait_until
+from test_security import create_user, make_public_directory
 
 # The lines of this many removed files exceed the buffers of a job, of the command and of a pipe.
 BLOCKING_FILE_COUNT = 16_000
+BLOCKING_PATH = f"inner/{'d' * 250}/{'e' * 250}"
+SESSION_TIMEOUT_S = 30
 TOTAL_NAMES = ("file_count", "logical_bytes", "unprotected_file_count", "lost_file_count")
 
 
@@ -32,7 +37,7 @@ def is_present(cluster, path):
 @pytest.fixture(scope="module")
 def large_tree(tmp_path_factory):
     root = tmp_path_factory.mktemp("tree")
-    directory = root / "inner" / ("d" * 250) / ("e" * 250)
+    directory = root / BLOCKING_PATH
     directory.mkdir(parents=True)
     for index in range(BLOCKING_FILE_COUNT):
         (directory / f"{index:0250}").touch()
@@ -70,20 +75,49 @@ def test_removal_spares_what_was_moved_out(shared_cluster, store_directory, larg
     assert not is_present(shared_cluster, f"{store_directory}/tree")
 
 
-@pytest.mark.parametrize("is_command_killed", [False, pytest.param(True, marks=pytest.mark.slow)])
-def test_removal_survives_a_restart_of_all_metadata_nodes(start_cluster, large_tree, is_command_killed):
+def test_removal_survives_a_restart_of_all_metadata_nodes(start_cluster, large_tree):
     cluster = start_cluster(storage_count=2, meta_count=3)
     process, _ = start_blocked_removal(cluster, large_tree, "/tree")
-    if is_command_killed:
-        process.kill()
     for action in ("kill", "start"):
         cluster.run_local(action, "meta-0", "meta-1", "meta-2")
     process.communicate(timeout=COMMAND_TIMEOUT_S)
-    if is_command_killed:
-        wait_until(lambda: not is_present(cluster, "/tree"), "the job has removed the tree", interval_s=0.5)
-    else:
-        assert process.returncode == 0 and not is_present(cluster, "/tree")
+    assert process.returncode == 0 and not is_present(cluster, "/tree")
     cluster.run("fsck")
+
+
+def test_removal_stops_although_its_tree_gets_its_name_back(shared_cluster, store_directory, large_tree):
+    tree, other = f"{store_directory}/tree", f"{store_directory}/other"
+    process, _ = start_blocked_removal(shared_cluster, large_tree, tree)
+    shared_cluster.run("mv", f"ridge:{tree}", f"ridge:{other}")
+    kept_count = len(list_files(shared_cluster, other))
+    shared_cluster.run("mv", f"ridge:{other}", f"ridge:{tree}")
+    output = process.communicate(timeout=COMMAND_TIMEOUT_S)[0]
+    assert (process.returncode, output.count(b"renamed")) == (3, 1)
+    assert len(list_files(shared_cluster, tree)) == kept_count > 0
+
+
+@pytest.mark.slow
+def test_removal_ends_with_its_command(start_cluster, large_tree, tmp_path):
+    """One job waits for its reader, and outlasts the time after which the others would have continued."""
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    make_public_directory(cluster, "/public")
+    with contextlib.closing(create_user(cluster, 1001)) as user:
+        callers = {"killed": cluster, "interrupted": cluster, "revoked": user, "waiting": cluster}
+        processes = {name: start_blocked_removal(caller, large_tree, f"/public/{name}")[0]
+                     for name, caller in callers.items()}
+        processes["killed"].kill()
+        processes["interrupted"].send_signal(signal.SIGINT)
+        cluster.run("key", "revoke", user.key_id)
+        write_files(tmp_path / "later", 20)
+        later_paths = set()
+        for name in ("killed", "interrupted", "revoked"):
+            cluster.run("cp", "-rT", tmp_path / "later", f"ridge:/public/{name}/{BLOCKING_PATH}")
+            later_paths |= {f"/public/{name}/{BLOCKING_PATH}/{file.name}" for file in tmp_path.glob("later/*")}
+        time.sleep(SESSION_TIMEOUT_S + 10)
+        for process in processes.values():
+            process.communicate(timeout=COMMAND_TIMEOUT_S)
+    assert [process.returncode for process in processes.values()] == [-signal.SIGKILL, 1, 1, 0]
+    assert later_paths <= list_files(cluster, "/public") and not is_present(cluster, "/public/waiting")
 
 
 def test_removal_shows_progress_on_a_terminal(shared_cluster, store_directory, large_tree):

@@ -27,7 +27,8 @@ class TreeJobClient {
       if (reply && reply->stall_cause) reply = Error(*reply->stall_cause);
       if (reply.has_error_code(ErrorCode::kNotFound))
         co_return Error{ErrorCode::kSessionExpired, reply.error().message};
-      if (!reply) co_return add_context(reply.error(), "the job continues on the servers once they answer");
+      if (!reply)
+        co_return add_context(reply.error(), "the job has stopped, and may have changed unreported entries");
       is_finished = reply->is_finished;
     }
     if (progress_.failure_count > received_failure_count_) {
@@ -38,6 +39,8 @@ class TreeJobClient {
     poll_.should_forget = true;
     // The result also expires without this request.
     co_await with_timeout(kKeepAliveInterval, caller_.get_connection().call_shard(shard_id, poll_));
+    if (progress_.was_cancelled && !poll_.should_cancel)
+      co_return Error{ErrorCode::kConflict, "it was renamed meanwhile, so the rest of it is unchanged"};
     if (progress_.was_cancelled) co_return Error{ErrorCode::kInterrupted, "interrupted"};
     co_return progress_.totals;
   }
@@ -51,6 +54,7 @@ class TreeJobClient {
     if (!observer_.should_report_successes)
       unreported_count_ += reply.progress.success_count - progress_.success_count;
     progress_ = reply.progress;
+    poll_.challenge = reply.challenge;
     poll_.received_event_count += reply.events.size();
     for (const auto& [path, error] : reply.events) {
       if (!error) {

@@ -1,7 +1,7 @@
 #pragma once
 
-// Operations on whole trees that the metadata shards run (docs/trees.md). A job continues after its task is
-// cancelled, and after an outage error.
+// Operations on whole trees that the metadata shards run (docs/trees.md). A job stops when its task is
+// cancelled, and after an outage error. It may then still remove entries that it had listed.
 
 #include <functional>
 

@@ -9,12 +9,12 @@
 namespace ridge {
 namespace {
 
-// Further jobs are kBusy.
+// Further jobs are kBusy. Idle jobs do not count, and as many again are kept.
 constexpr size_t kMaxJobCount = 1024;
 constexpr size_t kMaxUserKeyJobCount = 64;
 // Of all jobs of a shard. It lets one job keep 256 shards busy.
 constexpr uint64_t kMaxTaskCount = RIDGE_STEP_SIZE(2048);
-// How long a result waits for a requester that has lost its connection.
+// How long a job or its result waits for a requester that has lost its connection.
 constexpr Duration kResultRetention = 10min;
 
 std::string make_job_key(uint64_t job_id) {
@@ -35,6 +35,7 @@ TreeJobCoordinator::TreeJobCoordinator(Namespace& services)
                 RIDGE_RECORD_BRANCH("tree job resumed");
                 start_run(decode_record<TreeJobRecord>(value));
               });
+  services.directory_rename_hook = std::bind_front(&TreeJobCoordinator::cancel_jobs_of_root, this);
 }
 
 void TreeJobCoordinator::add_handlers(RpcService& service) {
@@ -53,13 +54,8 @@ Result<StartTreeJobRequest::Reply> TreeJobCoordinator::create_job(RequestContext
   if (operation->changes_tree && std::ranges::count(root.links, request.link) == 0)
     return make_error(ErrorCode::kConflict, "it was renamed meanwhile");
   const Caller& caller = context.caller;
-  const auto has_key = [&](const auto& entry) { return entry.second->record.key_id == caller.key_id; };
-  if (runs_.size() >= kMaxJobCount ||
-      (caller.is_user_key &&
-       std::cmp_greater_equal(std::ranges::count_if(runs_, has_key), kMaxUserKeyJobCount))) {
-    return make_error(ErrorCode::kBusy, "shard {} has {} tree jobs; the limit is {}, and {} for a user key",
-                      shard_.get_id(), runs_.size(), kMaxJobCount, kMaxUserKeyJobCount);
-  }
+  if (caller.is_user_key) RIDGE_TRY(admit_job(caller.key_id, kMaxUserKeyJobCount));
+  RIDGE_TRY(admit_job(std::nullopt, kMaxJobCount));
   TreeJobRecord record{.job_id = get_runtime().get_random()(),
                        .key_id = caller.key_id,
                        .kind = request.kind,
@@ -73,6 +69,38 @@ Result<StartTreeJobRequest::Reply> TreeJobCoordinator::create_job(RequestContext
   return StartTreeJobRequest::Reply{record.job_id};
 }
 
+Status TreeJobCoordinator::admit_job(std::optional<uint64_t> key_id, size_t max_job_count) {
+  size_t running_count = 0;
+  std::vector<TreeJobRun*> idle_runs;
+  for (const auto& [job_id, run] : runs_) {
+    if (key_id && run->record.key_id != *key_id) continue;
+    if (run->is_idle())
+      idle_runs.push_back(run.get());
+    else
+      ++running_count;
+  }
+  if (idle_runs.size() >= max_job_count) {
+    std::ranges::min(idle_runs, {}, [](const TreeJobRun* run) {
+      return std::tuple(run->is_forgotten(), run->get_poll_time(), run->record.job_id);
+    })->forget();
+  } else if (running_count < max_job_count) {
+    return {};
+  }
+  return make_error(ErrorCode::kBusy, "shard {} has {} tree jobs; the limit is {}, and {} for a user key",
+                    shard_.get_id(), runs_.size(), kMaxJobCount, kMaxUserKeyJobCount);
+}
+
+void TreeJobCoordinator::cancel_run(Transaction& transaction, TreeJobRun& run) {
+  if (!std::exchange(run.record.is_cancelled, true)) store_record(transaction, run.record);
+}
+
+void TreeJobCoordinator::cancel_jobs_of_root(Transaction& transaction, InodeId root_id) {
+  for (const auto& [job_id, run] : runs_) {
+    if (run->record.root_id == root_id && find_tree_operation(run->record.kind)->changes_tree)
+      cancel_run(transaction, *run);
+  }
+}
+
 void TreeJobCoordinator::start_run(TreeJobRecord record) {
   const auto run = std::make_shared<TreeJobRun>(std::move(record), shard_.get_leadership().get_term(),
                                                 shard_.get_options().session_timeout);
@@ -80,21 +108,29 @@ void TreeJobCoordinator::start_run(TreeJobRecord record) {
   tasks_.spawn(complete_run(run));
 }
 
+Task<> TreeJobCoordinator::walk_while_polled(TreeJobRun& run) {
+  while (!co_await run.run_while_polled(walk_job_tree(services_, run, task_permits_))) {
+    RIDGE_RECORD_BRANCH("tree job suspended");
+    run.progress.totals = {};
+    run.stall_cause.reset();
+    if (!co_await run.wait_for_poll(kResultRetention)) co_return;
+  }
+  run.record.result = run.progress;
+  Leadership& leadership = shard_.get_leadership();
+  store_record(leadership.begin_transaction(), run.record);
+  co_await leadership.commit_transaction();
+}
+
 Task<> TreeJobCoordinator::complete_run(std::shared_ptr<TreeJobRun> run) {
   co_await yield_now();  // The caller is inside a transaction.
   Leadership& leadership = shard_.get_leadership();
   TreeJobRecord& record = run->record;
-  if (!record.result) {
-    co_await walk_job_tree(services_, *run, task_permits_);
-    record.result = run->progress;
-    store_record(leadership.begin_transaction(), record);
-    co_await leadership.commit_transaction();
-  }
+  if (!record.result) co_await walk_while_polled(*run);
   TaskGroup notifications;
   for (const ShardId shard_id : record.member_ids) notifications.spawn(end_membership(*run, shard_id));
   co_await notifications.join();
   run->mark_as_finished();
-  co_await run->wait_until_forgotten(kResultRetention);
+  while (co_await run->wait_for_poll(kResultRetention)) continue;
   BackgroundTransaction(leadership)->erase(make_job_key(record.job_id));
   runs_.erase(record.job_id);
 }
@@ -117,34 +153,47 @@ Task<Result<StartTreeJobRequest::Reply>> TreeJobCoordinator::start_job(const Ide
 
 Task<Result<PollTreeJobReply>> TreeJobCoordinator::poll_job(const Identity& identity,
                                                             PollTreeJobRequest request) {
+  const bool has_challenges = is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version);
   std::shared_ptr<TreeJobRun> run;
   const auto record_poll = [&](RequestContext& context) -> Result<EmptyReply> {
     const auto entry = runs_.find(request.job_id);
-    if (entry == runs_.end() || entry->second->record.key_id != identity.key_id) {
-      return make_error(ErrorCode::kNotFound,
-                        "tree job {} ended over {} s ago, or a restore or override has cancelled it",
-                        request.job_id, to_seconds(kResultRetention));
+    if (entry == runs_.end() || entry->second->record.key_id != identity.key_id ||
+        entry->second->is_forgotten()) {
+      return make_error(
+          ErrorCode::kNotFound,
+          "tree job {} was not polled for up to {} s, or a restore or override has cancelled it",
+          request.job_id, to_seconds(kResultRetention));
     }
     run = entry->second;
+    if (!has_challenges) request.challenge = run->get_challenge();
     run->record_poll(request);
-    if (request.should_cancel && !std::exchange(run->record.is_cancelled, true))
-      store_record(context.transaction, run->record);
+    if (request.should_cancel) cancel_run(context.transaction, *run);
     return EmptyReply();
   };
   RIDGE_CO_TRY(co_await shard_.run_read<EmptyReply>(identity, {}, InodeId{}, record_poll));
-  co_return request.should_forget ? PollTreeJobReply() : co_await run->wait_for_reply();
+  if (request.should_forget) co_return PollTreeJobReply();
+  PollTreeJobReply reply = co_await run->wait_for_reply();
+  if (!has_challenges) reply.challenge = 0;
+  co_return reply;
 }
 
 Task<Result<EmptyReply>> TreeJobCoordinator::join_job(const Identity& identity, JoinTreeJobRequest request) {
+  const auto found = runs_.find(request.job_id);
+  const std::shared_ptr<TreeJobRun> run = found == runs_.end() ? nullptr : found->second;
+  const auto has_ended = [&] {
+    return !run || run->record.result || run->record.is_cancelled || run->is_forgotten();
+  };
+  if (!has_ended() && !RIDGE_IS_BUG_PLANTED("tree-step-ignores-requester") &&
+      !co_await run->confirm_requester())
+    co_return make_error(ErrorCode::kWouldBlock, "the requester of tree job {} is silent", request.job_id);
   const auto add_member = [&](RequestContext& context) -> Result<EmptyReply> {
     // Also an unchanged record may be uncommitted.
     shard_.get_leadership().mark_transaction_as_write();
-    const auto entry = runs_.find(request.job_id);
-    if (entry == runs_.end() || entry->second->record.result) {
+    if (has_ended()) {
       RIDGE_RECORD_BRANCH("step of an ended tree job refused");
       return make_error(ErrorCode::kInterrupted, "tree job {} has ended", request.job_id);
     }
-    TreeJobRecord& record = entry->second->record;
+    TreeJobRecord& record = run->record;
     if (std::ranges::count(record.member_ids, request.shard_id) == 0) {
       record.member_ids.push_back(request.shard_id);
       store_record(context.transaction, record);

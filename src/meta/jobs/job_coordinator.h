@@ -10,7 +10,7 @@
 namespace ridge {
 
 // Runs the tree jobs whose root is on this shard. Only a job's definition and its result are stored: steps
-// are idempotent, so a new leader starts again at the root.
+// are idempotent, so a new leader starts again at the root. A job runs only while its requester polls it.
 class TreeJobCoordinator {
  public:
   // Resumes the jobs of earlier terms. Construct it outside any transaction.
@@ -20,6 +20,11 @@ class TreeJobCoordinator {
 
  private:
   Result<StartTreeJobRequest::Reply> create_job(RequestContext& context, const StartTreeJobRequest& request);
+  // Admits one more job beside those of `key_id`, or beside all jobs without it.
+  Status admit_job(std::optional<uint64_t> key_id, size_t max_job_count);
+  void cancel_run(Transaction& transaction, TreeJobRun& run);
+  void cancel_jobs_of_root(Transaction& transaction, InodeId root_id);
+  Task<> walk_while_polled(TreeJobRun& run);
   void start_run(TreeJobRecord record);
   Task<> complete_run(std::shared_ptr<TreeJobRun> run);
   Task<> end_membership(TreeJobRun& run, ShardId shard_id);

@@ -34,7 +34,7 @@ struct TreePageResult {
 };
 
 // Lists a page of the directory, and applies the job's operation to the entries that are not directories.
-// Errors: kStalePath if the directory has left its path; kInterrupted if the job has ended.
+// Errors: kStalePath if the directory has left its path, and those of JoinTreeJobRequest.
 struct VisitTreePageRequest {
   static constexpr MethodId kMethod = 543;
   static constexpr Role kMinimumRole = Role::kServer;
@@ -60,7 +60,8 @@ struct FinishTreeDirectoryRequest {
 };
 
 // Durably registers `shard_id`, which then gets an EndTreeJobRequest before the job is reported as finished.
-// Fails with kInterrupted if the job has ended.
+// The reply proves that the job's requester was running after this request was sent.
+// Errors: kInterrupted if the job has ended or is cancelled; kWouldBlock if its requester is silent.
 struct JoinTreeJobRequest {
   static constexpr MethodId kMethod = 545;
   static constexpr Role kMinimumRole = Role::kServer;

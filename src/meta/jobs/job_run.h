@@ -24,17 +24,29 @@ struct TreeJobRecord {
 // One leader's run of a job: its progress, and the events that the requester has not received.
 class TreeJobRun {
  public:
-  // The requester counts as absent from `poll_timeout` after its last poll.
+  // The requester counts as absent from `poll_timeout` after its last poll. Zero is for a job without a
+  // requester, which keeps no events.
   TreeJobRun(TreeJobRecord job_record, uint64_t run_id, Duration poll_timeout);
 
-  // Waits while the buffer is full. If the requester is absent then, it discards the event.
+  // Waits while the buffer is full.
   Task<> add_event(TreeEvent event);
   void record_poll(const PollTreeJobRequest& request);
-  // Waits briefly for an event or for mark_as_finished().
+  // Waits briefly for an event, a challenge or mark_as_finished().
   Task<PollTreeJobReply> wait_for_reply();
   void mark_as_finished();
-  // Returns once the requester has seen the end, or has not polled for `retention`.
-  Task<> wait_until_forgotten(Duration retention);
+  // Returns true once a poll has answered a new challenge, and false after a fraction of `poll_timeout`.
+  Task<bool> confirm_requester();
+  bool is_requester_absent() const { return get_time() >= poll_time_ + poll_timeout_; }
+  // Runs `task`, but cancels it and returns false once the requester is absent.
+  Task<bool> run_while_polled(Task<> task);
+  // Waits for the next poll. Returns false if the run is forgotten, as it is `retention` after its last poll.
+  Task<bool> wait_for_poll(Duration retention);
+  void forget();
+  bool is_forgotten() const { return is_forgotten_; }
+  // An idle run has no steps.
+  bool is_idle() const { return is_finished_ || is_requester_absent(); }
+  TimePoint get_poll_time() const { return poll_time_; }
+  uint64_t get_challenge() const { return challenge_; }
 
   TreeJobRecord record;
   TreeJobProgress progress;
@@ -46,6 +58,8 @@ class TreeJobRun {
   std::deque<TreeEvent> events_;
   uint64_t received_event_count_ = 0;
   size_t buffered_bytes_ = 0;
+  uint64_t challenge_ = 0;
+  uint64_t answered_challenge_ = 0;
   bool is_finished_ = false;
   bool is_forgotten_ = false;
   Condition polled_;

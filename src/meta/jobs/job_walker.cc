@@ -72,6 +72,11 @@ class JobWalker {
     return scope;
   }
 
+  Error record_cancellation() {
+    run_.progress.was_cancelled = true;
+    return {ErrorCode::kInterrupted, "the job was cancelled"};
+  }
+
   // Repeats `request` until the shard that has `position` answers. Returns kInterrupted after a cancellation.
   template <typename Request>
   Task<Result<typename Request::Reply>> send_step(const JobDirectory& directory, DirectoryCursor position,
@@ -81,8 +86,7 @@ class JobWalker {
       const ShardId shard_id = services_.router.get_shard(directory.id, position);
       ShardWindow& window = windows_[shard_id];
       const Semaphore::Permit permit = co_await window.step_permits.acquire(kIsPage ? window.page_weight : 1);
-      run_.progress.was_cancelled = job_.is_cancelled;
-      if (job_.is_cancelled) co_return Error{ErrorCode::kInterrupted, "the job was cancelled"};
+      if (job_.is_cancelled) co_return record_cancellation();
       request.scope = make_scope(directory);
       auto reply = co_await services_.shard.get_connection().call_shard(shard_id, request);
       run_.stall_cause.reset();
@@ -90,6 +94,7 @@ class JobWalker {
         if (reply) window.page_weight = get_page_weight(*reply);
       }
       if (reply) co_return reply;
+      if (reply.has_error_code(ErrorCode::kWouldBlock)) continue;  // The step has waited for the requester.
       if (services_.router.update_route(directory.id, reply.error(), was_route_reset)) continue;
       if (!is_step_outage(reply.error().code)) co_return reply;
       run_.stall_cause = reply.error();
@@ -144,7 +149,7 @@ class JobWalker {
         services_.shard.get_id(), GetInodeRequest{.inode_id = job_.root_id});
     if (root.has_error_code(ErrorCode::kStaleHandle)) co_return {};
     RIDGE_CO_TRY(root);
-    co_return Error{ErrorCode::kConflict, "it was renamed meanwhile, so the rest of it is unchanged"};
+    co_return record_cancellation();
   }
 
   Task<> visit_directory(const JobDirectory& parent, NamedEntry named) {
@@ -166,7 +171,10 @@ class JobWalker {
     }
     if (is_missing(status) && parent.depth > 0) co_return;
     if (is_missing(status) && operation_.changes_tree) status = co_await check_root_is_removed();
-    if (status.has_error_code(ErrorCode::kInterrupted)) co_return;
+    if (status.has_error_code(ErrorCode::kInterrupted)) {
+      record_cancellation();
+      co_return;
+    }
     run_.progress.success_count += uint64_t{status.has_value()};
     if (status && !job_.should_report_successes) co_return;
     co_await run_.add_event(

@@ -82,17 +82,20 @@ Status TreeStepRunner::check_membership(uint64_t job_id) const {
   return make_error(ErrorCode::kBusy, "shard {} has left tree job {}", services_.shard.get_id(), job_id);
 }
 
+Task<Status> TreeStepRunner::join_job(const TreeStepScope& scope) {
+  if (RIDGE_IS_BUG_PLANTED("tree-step-outlives-job") && check_membership(scope.job_id)) co_return {};
+  if (memberships_.size() >= kMaxMembershipCount) memberships_.clear();
+  const auto is_registered = memberships_.try_emplace(scope.job_id, std::make_shared<bool>()).first->second;
+  RIDGE_CO_TRY(co_await services_.shard.get_connection().call_shard(
+      scope.coordinator_id, JoinTreeJobRequest{scope.job_id, services_.shard.get_id()}));
+  *is_registered = true;
+  co_return {};
+}
+
 Task<Result<const TreeOperation*>> TreeStepRunner::prepare_step(const TreeStepScope& scope) {
   const TreeOperation* operation = find_tree_operation(scope.kind);
   if (operation == nullptr)
     co_return make_error(ErrorCode::kInvalidArgument, "unknown tree job kind {}", scope.kind);
-  if (operation->changes_tree && !check_membership(scope.job_id)) {
-    if (memberships_.size() >= kMaxMembershipCount) memberships_.clear();
-    const auto is_registered = memberships_.try_emplace(scope.job_id, std::make_shared<bool>()).first->second;
-    RIDGE_CO_TRY(co_await services_.shard.get_connection().call_shard(
-        scope.coordinator_id, JoinTreeJobRequest{scope.job_id, services_.shard.get_id()}));
-    *is_registered = true;
-  }
   co_await services_.ancestor_copies.load_long_path(scope.credentials.assumed_path);
   co_await services_.shard.wait_for_scan_turn();
   co_return operation;
@@ -126,6 +129,8 @@ Task<Result<VisitTreePageRequest::Reply>> TreeStepRunner::visit_page(const Ident
     (entry.type == FileType::kDirectory ? reply.subdirectories : files)
         .push_back({std::move(entry.name), {entry.inode_id, entry.type}});
   }
+  // After the listing, so that the page has no entry from after the end of the job's requester.
+  if (operation->changes_tree) RIDGE_CO_TRY(co_await join_job(scope));
   Step step(*this, scope);
   const Status status = co_await operation->visit_files(step, files, reply.result);
   if (status) co_return reply;
@@ -139,6 +144,7 @@ Task<Result<EmptyReply>> TreeStepRunner::finish_directory(const Identity& /*iden
                                                           FinishTreeDirectoryRequest request) {
   RIDGE_CO_ASSIGN(const TreeOperation* operation, co_await prepare_step(request.scope));
   if (operation->finish_directory == nullptr) co_return EmptyReply();
+  if (!check_membership(request.scope.job_id)) RIDGE_CO_TRY(co_await join_job(request.scope));
   if (services_.entry_repairer.is_scan_pending()) {
     RIDGE_CO_TRY(co_await services_.entry_repairer.repair_name(
         {request.scope.directory_id, request.subdirectory.name}));

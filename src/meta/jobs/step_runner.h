@@ -18,7 +18,9 @@ class TreeStepRunner {
  private:
   class Step;
 
-  // Joins a job that changes the tree, and loads the step's path.
+  // Returns once the job's requester has proved to be running.
+  Task<Status> join_job(const TreeStepScope& scope);
+  // Loads the step's path.
   Task<Result<const TreeOperation*>> prepare_step(const TreeStepScope& scope);
   Status check_membership(uint64_t job_id) const;
   // Replaces kStalePath by kBusy or a permission error, unless the directory has left its path.

@@ -216,6 +216,7 @@ void apply_link_change(Namespace& services, RequestContext& context, Inode& inod
   if (change.added_link && !was_unnamed) services.files.record_move(inode.id);
   // A walk that is in progress may also miss a directory that is renamed within its parent.
   if (inode.directory && change.added_link) {
+    if (services.directory_rename_hook) services.directory_rename_hook(context.transaction, inode.id);
     services.shard.get_lifecycle().record_tree_move(
         context.transaction, inode.id,
         !change.removed_link || change.removed_link->directory_id != change.added_link->directory_id);

@@ -37,6 +37,8 @@ struct Namespace final : InodeCreator {
   Shard& shard;
   FileStore& files;
   const uint32_t shard_count;
+  // Runs in the transaction that renames a directory of this shard.
+  std::function<void(Transaction&, InodeId)> directory_rename_hook;
   DirectoryRouter router;
   InodeAllocator allocator;
   NameReservations name_reservations{shard.get_leadership()};

@@ -188,6 +188,7 @@ ridge_add_planted_bug_test(split-of-mixed-generations "two versions|corrupt read
 ridge_add_planted_bug_test(totals-count-each-link "wrong totals")
 ridge_add_planted_bug_test(totals-ignore-foreign-links "wrong totals")
 ridge_add_planted_bug_test(tree-step-ignores-path "data loss by a tree job")
+ridge_add_planted_bug_test(tree-step-ignores-requester "data loss by a tree job")
 ridge_add_planted_bug_test(tree-step-outlives-job "data loss by a tree job")
 ridge_add_planted_bug_test(tree-wait-ignores-down-servers "unsafe answer")
 ridge_add_planted_bug_test(tree-wait-ignores-renames "unsafe answer")

@@ -1,6 +1,6 @@
 // A client builds a private tree, measures it, waits for it beside renames, and removes it with a job.
 // Meanwhile it may move a directory out of the tree, or cancel the job. What remains after either must never
-// be removed.
+// be removed, nor what is created after the client has abandoned the job.
 
 #include <deque>
 
@@ -16,14 +16,12 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxTreeCount = 5;
-constexpr Duration kJobTimeout = 3min;
 
 struct TestTree {
   Link link;
   std::vector<InodeId> directory_ids;  // The root, its subdirectory "0", and others.
   TreeTotals totals;
   std::vector<Link> kept_links;
-  bool is_removal_certain = false;  // The job has started, and nothing stops it.
 };
 
 class TreeWorkload final : public Workload {
@@ -49,10 +47,6 @@ class TreeWorkload final : public Workload {
   Task<> check_files(Client& client, const std::set<InodeId>& /*lost_inode_ids*/) override {
     NamespaceClient& names = client.get_namespace();
     for (const TestTree& tree : trees_) {
-      for (const TimePoint deadline = get_time() + kJobTimeout;
-           tree.is_removal_certain && co_await names.lookup({}, parent_id_, tree.link.name);
-           co_await sleep_for(100ms))
-        CO_ASSERT_LT(get_time(), deadline) << "no convergence: the tree " << tree.link.name << " remains";
       for (const Link& link : tree.kept_links) {
         increment_counter("check: entry that a tree job must keep");
         EXPECT_OK(co_await names.lookup({}, link.directory_id, link.name)) << "data loss by a tree job";
@@ -205,17 +199,31 @@ class TreeWorkload final : public Workload {
     co_return co_await keep_contents(client, tree, tree.directory_ids[1]);
   }
 
-  // Afterwards it repeats a step of the job, as a network could after a long delay.
-  Task<Status> cancel_removal(Client& client, TestTree& tree) {
+  // Returns the job's id after a few polls.
+  static Task<Result<uint64_t>> start_removal(Client& client, const TestTree& tree) {
     const InodeId root_id = tree.directory_ids.front();
     const ShardId shard_id = get_shard_id(root_id);
     RIDGE_CO_ASSIGN(const auto job,
                     co_await client.get_shard_caller().call_mutation(
                         shard_id, StartTreeJobRequest{{}, root_id, TreeJobKind::kRemove, tree.link}));
-    co_await sleep_for(get_random_duration(0ms, draw_value<Duration>({2ms, 20ms, 100ms})));
+    PollTreeJobRequest poll{.job_id = job.job_id};
+    for (uint32_t count = draw_integer(0, 5); count > 0; --count) {
+      RIDGE_CO_ASSIGN(const auto reply,
+                      allow_expiry(co_await client.get_connection().call_shard(shard_id, poll)));
+      poll.run_id = reply.progress.run_id;
+      poll.challenge = reply.challenge;
+    }
+    co_return job.job_id;
+  }
+
+  // Afterwards it repeats a step of the job, as a network could after a long delay.
+  Task<Status> cancel_removal(Client& client, TestTree& tree) {
+    const InodeId root_id = tree.directory_ids.front();
+    const ShardId shard_id = get_shard_id(root_id);
+    RIDGE_CO_ASSIGN(const uint64_t job_id, co_await start_removal(client, tree));
     for (PollTreeJobReply reply; !reply.is_finished;) {
       RIDGE_CO_ASSIGN(reply, co_await client.get_connection().call_shard(
-                                 shard_id, PollTreeJobRequest{.job_id = job.job_id, .should_cancel = true}));
+                                 shard_id, PollTreeJobRequest{.job_id = job_id, .should_cancel = true}));
     }
     RIDGE_CO_TRY(co_await keep_contents(client, tree, root_id));
     RIDGE_CO_ASSIGN(const auto server, co_await ClusterConnection::connect(
@@ -223,22 +231,31 @@ class TreeWorkload final : public Workload {
     const Credentials credentials{.assumed_path = {{parent_id_}, {root_id, tree.link.name}}};
     std::ignore = co_await server->call_shard(
         shard_id,
-        VisitTreePageRequest{{shard_id, job.job_id, TreeJobKind::kRemove, false, credentials, root_id}});
+        VisitTreePageRequest{{shard_id, job_id, TreeJobKind::kRemove, false, credentials, root_id}});
     co_return {};
   }
 
-  static Task<bool> record_start(TestTree& tree, uint64_t /*success_count*/) {
-    co_return tree.is_removal_certain = true;
+  // The client stops polling, as a killed command does, and then uses the tree again.
+  Task<Status> abandon_removal(Client& client, TestTree& tree) {
+    RIDGE_CO_TRY(co_await start_removal(client, tree));
+    for (const InodeId directory_id : tree.directory_ids) {
+      const Link link{directory_id, make_name()};
+      if (!co_await client.get_namespace().make_symlink({}, directory_id, link.name, "target")) continue;
+      increment_counter("check: entry created after its tree job was abandoned");
+      tree.kept_links.push_back(link);
+    }
+    co_return {};
   }
 
   Task<Status> run_removal(Client& client, TestTree& tree) {
     if (draw_boolean(0.3)) co_return co_await cancel_removal(client, tree);
+    if (draw_boolean(0.3)) co_return co_await abandon_removal(client, tree);
     std::optional<Status> move_status;
     TaskGroup tasks;
     if (draw_boolean(0.6)) tasks.spawn(store_result(move_directory_out(client, tree), move_status));
-    const Status status = allow_expiry(co_await remove_tree(
-        client.get_shard_caller(), {}, tree.link, tree.directory_ids.front(),
-        {expect_no_failure, std::bind_front(record_start, std::ref(tree)), draw_boolean(0.5)}));
+    const Status status = allow_expiry(co_await remove_tree(client.get_shard_caller(), {}, tree.link,
+                                                            tree.directory_ids.front(),
+                                                            {expect_no_failure, {}, draw_boolean(0.5)}));
     co_await tasks.join();
     RIDGE_CO_TRY(status);
     EXPECT_FALSE(co_await client.get_namespace().lookup({}, parent_id_, tree.link.name))
