@@ -19,6 +19,7 @@ void add_metadata_commands(CommandLine& command_line);
 void add_mirror_commands(CommandLine& command_line);
 void add_mount_command(CommandLine& command_line);
 void add_namespace_commands(CommandLine& command_line);
+void add_policy_commands(CommandLine& command_line);
 void add_node_commands(CommandLine& command_line);
 void add_quota_commands(CommandLine& command_line);
 void add_repair_commands(CommandLine& command_line);

@@ -93,6 +93,7 @@ int main(int argument_count, char** arguments) {
   add_copy_command(command_line);
   add_listing_commands(command_line);
   add_namespace_commands(command_line);
+  add_policy_commands(command_line);
   add_tree_commands(command_line);
   add_trash_commands(command_line);
   add_layout_commands(command_line);

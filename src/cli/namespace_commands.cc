@@ -1,9 +1,8 @@
-// mkdir, mv, rm and policy.
+// mkdir, mv and rm.
 
 #include "api/symlink_referents.h"
 #include "cli/commands.h"
 #include "cli/file_command.h"
-#include "cli/trash_commands.h"
 #include "cli/tree_commands.h"
 
 namespace ridge {
@@ -24,11 +23,6 @@ struct MoveArguments : FileArguments {
 
 struct RemoveArguments : FileArguments {
   bool should_ignore_missing = false;
-};
-
-struct PolicyArguments : FileArguments {
-  PolicyOptions policy;
-  std::optional<Duration> trash_retention;
 };
 
 Task<Status> make_directory(FileBatch& batch, const MkdirArguments& arguments, const Operand& operand) {
@@ -231,53 +225,6 @@ Task<Status> run_remove(FileBatch& batch, const RemoveArguments& arguments) {
   return batch.visit_operands(std::bind_front(remove_operand, std::ref(batch), std::cref(arguments)));
 }
 
-Task<Status> set_policy(FileBatch& batch, const PolicyArguments& arguments, const StoreEntry& directory) {
-  const PolicyOptions& options = arguments.policy;
-  Policy policy = directory.attributes.policy.value_or(Policy{});
-  if (!arguments.trash_retention || options.data_mirror_count || options.geometry || options.sync_mode ||
-      !options.pool_names.empty()) {
-    RIDGE_CO_ASSIGN(policy, co_await set_directory_policy(batch, directory, options));
-  }
-  if (const std::optional<Duration> retention = arguments.trash_retention) {
-    RIDGE_CO_TRY(co_await set_trash_retention(batch, *retention, directory));
-    // The retention applies to all that is removed below the directory, with or without -r.
-    const FileBatch::EntryVisitor visitor = std::bind_front(set_trash_retention, std::ref(batch), *retention);
-    const Selection selection{.types = Selection::Types::kDirectories, .is_recursive = true};
-    if (!arguments.is_recursive)
-      co_await batch.visit_tree(directory, selection, visitor, /*should_skip_root=*/true);
-  }
-  const ClusterMap& map = *batch.get_session().get_connection().get_map();
-  const std::string trash_text =
-      arguments.trash_retention ? " --trash " + format_duration(*arguments.trash_retention) : "";
-  batch.get_report().add_success(get_file_name(directory), describe_policy(policy, map) + trash_text,
-                                 convert_policy_to_json(policy, map));
-  co_return {};
-}
-
-Task<Status> run_policy_set(FileBatch& batch, const PolicyArguments& arguments) {
-  return batch.visit_entries({.types = Selection::Types::kDirectories,
-                              .is_recursive = arguments.is_recursive,
-                              .needs_attributes = true},
-                             std::bind_front(set_policy, std::ref(batch), std::cref(arguments)));
-}
-
-Task<Status> print_policy(FileBatch& batch, const StoreEntry& directory) {
-  const Policy policy = directory.attributes.policy.value_or(Policy{});
-  RIDGE_CO_ASSIGN(const Duration retention, co_await fetch_trash_retention(batch, directory));
-  Json object = {{"path", directory.path}, {"trash_s", retention / 1s}};
-  const ClusterMap& map = *batch.get_session().get_connection().get_map();
-  object.update(convert_policy_to_json(policy, map));
-  batch.get_report().add_object(object, fmt::format("{}: {}", directory.text, describe_policy(policy, map)));
-  co_return {};
-}
-
-Task<Status> run_policy_get(FileBatch& batch, const FileArguments& arguments) {
-  return batch.visit_entries({.types = Selection::Types::kDirectories,
-                              .is_recursive = arguments.is_recursive,
-                              .needs_attributes = true},
-                             std::bind_front(print_policy, std::ref(batch)));
-}
-
 void add_move_command(CommandLine& command_line) {
   const auto arguments = std::make_shared<MoveArguments>();
   CLI::App& command =
@@ -299,19 +246,6 @@ void add_namespace_commands(CommandLine& command_line) {
   remove->requires_final_nul = true;
   add_file_command(command_line, "rm", "Remove files", kQuietMutation, remove, run_remove)
       .add_flag("-f,--force", remove->should_ignore_missing, "Ignore files that do not exist");
-
-  command_line.add_group("policy", "The layout that new files in a directory inherit");
-  const auto policy = std::make_shared<PolicyArguments>();
-  CLI::App& set =
-      add_file_command(command_line, "policy set", "Set the policy; existing files keep their layouts",
-                       {.is_mutating = true}, policy, run_policy_set);
-  add_policy_options(set, policy->policy);
-  add_parsed_option(set, "--trash", policy->trash_retention, parse_duration,
-                    "How long what is removed below the directory can be restored; 0 turns the trash off")
-      ->type_name("DURATION");
-  set.add_flag("-v,--verbose", policy->is_verbose, "Print a line for each directory, which is the default");
-  add_file_command(command_line, "policy get", "Print the policy", {}, std::make_shared<FileArguments>(),
-                   run_policy_get);
 }
 
 }  // namespace ridge

@@ -1,7 +1,9 @@
+#include "base/simulation_hooks.h"
 #include "cluster/map_changes.h"
 #include "layout/pools.h"
 #include "meta/audit_scope.h"
 #include "meta/leases/range_lease_service.h"
+#include "meta/namespace/changes.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
@@ -155,11 +157,18 @@ Result<InodeReply> create_on_this_shard(Namespace& services, RequestContext& con
 struct PlannedInode {
   InodeId inode_id{};
   Attributes parent;
-  Attributes attributes;  // Of a new directory.
+  DirectoryUpdate inherited;  // The parent's attributes at the time of the plan.
+  Attributes attributes;      // Of a new directory.
 };
 
 InodeId allocate_planned_id(Namespace& services, SessionId session_id) {
   return services.allocator.allocate_id(*BackgroundTransaction(services.shard.get_leadership()), session_id);
+}
+
+Result<DirectoryUpdate> read_inherited_attributes(Namespace& services, Transaction& transaction,
+                                                  InodeId directory_id) {
+  RIDGE_ASSIGN(const Inode* directory, services.shard.get_inodes().load_directory(transaction, directory_id));
+  return get_shared_attributes(*directory);
 }
 
 // For a directory, which may be on another shard, and for an inode that replaces another.
@@ -174,6 +183,9 @@ Task<Status> plan_create(Namespace& services, Plan& plan, const CreateRequest& r
   if (inspection.entry.is_directory()) co_return make_is_directory_error(request.name);
   RIDGE_CO_TRY(check_access(plan.caller, inspection.directory, kWriteAccess | kExecuteAccess));
   planned.parent = inspection.directory;
+  RIDGE_CO_ASSIGN(planned.inherited,
+                  read_inherited_attributes(services, *BackgroundTransaction(services.shard.get_leadership()),
+                                            request.directory_id));
   if (request.type == FileType::kDirectory) {
     RIDGE_CO_TRY(check_metadata_space(services.shard));
     RIDGE_CO_ASSIGN(planned.inode_id,
@@ -194,6 +206,11 @@ Task<Result<InodeReply>> create_by_plan(Namespace& services, const Identity& ide
                                         CreateRequest& request) {
   PlannedInode planned;
   const auto decide = [&](RequestContext& context) -> Result<InodeReply> {
+    RIDGE_ASSIGN(const DirectoryUpdate inherited,
+                 read_inherited_attributes(services, context.transaction, request.directory_id));
+    if (inherited != planned.inherited && !RIDGE_IS_BUG_PLANTED("mkdir-inherits-before-commit"))
+      return make_error(ErrorCode::kConflict, "directory inode {} was changed concurrently",
+                        request.directory_id);
     if (request.type == FileType::kDirectory)
       return InodeReply{.attributes = planned.attributes, .is_created = true};
     RIDGE_TRY(services.shard.get_quotas().check_growth(context.transaction, request.directory_id,

@@ -51,6 +51,8 @@ std::unique_ptr<Workload> make_quota_workload(const Scenario& scenario);
 std::unique_ptr<Workload> make_owner_quota_workload();
 // Measures and removes trees with jobs, beside renames and cancellations.
 std::unique_ptr<Workload> make_tree_workload(SimulatedCluster& cluster);
+// Changes the policy of a tree, beside new and moved directories.
+std::unique_ptr<Workload> make_inheritance_workload();
 // Overlaps a put with a rename, two changes of a policy, and an open after O_TRUNC with mirror deletions.
 std::unique_ptr<Workload> make_overlap_workload(const Scenario& scenario);
 

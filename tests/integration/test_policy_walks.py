@@ -1,0 +1,50 @@
+"""`policy set` of a tree that changes meanwhile."""
+
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import COMMAND_TIMEOUT_S
+
+# Their lines exceed the buffers of the command and of a pipe.
+BLOCKING_DIRECTORY_COUNT = 8000
+
+
+def list_settings(cluster, path):
+    return {(row["trash_s"], row["sync"]) for row in cluster.run_json("policy", "get", "-r", f"ridge:{path}")}
+
+
+def test_directory_that_moves_behind_the_walk_is_changed(shared_cluster, store_directory, tmp_path):
+    long_path = "/".join(["d" * 250] * 4)
+    for index in range(BLOCKING_DIRECTORY_COUNT):
+        (tmp_path / long_path / str(index)).mkdir(parents=True)
+    shared_cluster.run("cp", "-rT", tmp_path, f"ridge:{store_directory}")
+    source_paths = [f"ridge:{store_directory}/{long_path}/{index}/moved" for index in range(0, 8000, 100)]
+    shared_cluster.run("mkdir", "-p", *(f"{path}-{index}/child" for index, path in enumerate(source_paths)))
+    command = shared_cluster.spawn("policy", "set", "-r", f"ridge:{store_directory}", "--trash", "1h", "--sync",
+                                   "immediate", stdout=subprocess.PIPE)
+    while long_path.encode() not in command.stdout.readline():
+        pass
+    shared_cluster.run("mv", *(f"{path}-{index}" for index, path in enumerate(source_paths)),
+                       f"ridge:{store_directory}")
+    command.communicate(timeout=COMMAND_TIMEOUT_S)
+    # It reports a directory that is renamed between its visit and its listing.
+    assert command.returncode == 3 or list_settings(shared_cluster, store_directory) == {(3600, "immediate")}
+    assert command.returncode in (0, 3)
+
+
+@pytest.mark.parametrize("retention_s", [0, 3600, 7200])
+def test_directories_that_are_created_meanwhile_inherit(shared_cluster, shared_mounts, store_directory,
+                                                        retention_s):
+    def create_directories(worker_index):
+        root = shared_mounts[worker_index % 2] / store_directory[1:] / str(worker_index)
+        for index in range(5000):
+            (root / str(index)).mkdir(parents=True)
+            if command.poll() is not None:
+                break
+
+    command = shared_cluster.spawn("policy", "set", f"ridge:{store_directory}", "--trash", retention_s)
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(create_directories, range(16)))
+    assert command.wait(COMMAND_TIMEOUT_S) == 0
+    assert list_settings(shared_cluster, store_directory) == {(retention_s, "delayed")}
