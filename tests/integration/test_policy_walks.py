@@ -21,8 +21,8 @@ def test_directory_that_moves_behind_the_walk_is_changed(shared_cluster, store_d
     shared_cluster.run("cp", "-rT", tmp_path, f"ridge:{store_directory}")
     source_paths = [f"ridge:{store_directory}/{long_path}/{index}/moved" for index in range(0, 8000, 100)]
     shared_cluster.run("mkdir", "-p", *(f"{path}-{index}/child" for index, path in enumerate(source_paths)))
-    command = shared_cluster.spawn("policy", "set", "-r", f"ridge:{store_directory}", "--trash", "1h", "--sync",
-                                   "immediate", stdout=subprocess.PIPE)
+    command = shared_cluster.spawn("policy", "set", "-r", f"ridge:{store_directory}", "--trash", "1h",
+                                   "--sync", "immediate", stdout=subprocess.PIPE)
     while long_path.encode() not in command.stdout.readline():
         pass
     shared_cluster.run("mv", *(f"{path}-{index}" for index, path in enumerate(source_paths)),

@@ -108,11 +108,11 @@ def test_removal_ends_with_its_command(start_cluster, large_tree, tmp_path):
         processes["killed"].kill()
         processes["interrupted"].send_signal(signal.SIGINT)
         cluster.run("key", "revoke", user.key_id)
-        write_files(tmp_path / "later", 20)
+        later_files = write_files(tmp_path / "later", 20)
         later_paths = set()
         for name in ("killed", "interrupted", "revoked"):
             cluster.run("cp", "-rT", tmp_path / "later", f"ridge:/public/{name}/{BLOCKING_PATH}")
-            later_paths |= {f"/public/{name}/{BLOCKING_PATH}/{file.name}" for file in tmp_path.glob("later/*")}
+            later_paths |= {f"/public/{name}/{BLOCKING_PATH}/{file}" for file in later_files}
         time.sleep(SESSION_TIMEOUT_S + 10)
         for process in processes.values():
             process.communicate(timeout=COMMAND_TIMEOUT_S)

@@ -31,7 +31,8 @@ class PolicyChange {
     increment_counter("check: policy of a changing tree");
     for (const InodeId inode_id : directory_ids_) {
       RIDGE_CO_ASSIGN(const InodeReply directory, co_await names_.get_inode({}, inode_id));
-      EXPECT_EQ(directory.attributes.policy, Policy{kNewMirrorCount}) << "omitted directory " << to_integer(inode_id);
+      EXPECT_EQ(directory.attributes.policy, Policy{kNewMirrorCount})
+          << "omitted directory " << to_integer(inode_id);
     }
     co_return {};
   }
@@ -77,9 +78,11 @@ class PolicyChange {
         {.visit_entry = [&](const TreeEntry& found) { return visit_directory(walk, found.entry.inode_id); },
          .report_error = [this](const std::string& /*path*/, const Error& error) { walk_status_ = error; }});
     RIDGE_CO_TRY(walk_status_);
-    const Status status = co_await update_moved_directories(names_, client_.get_connection(), std::move(walk));
+    const Status status =
+        co_await update_moved_directories(names_, client_.get_connection(), std::move(walk));
     // Only failovers can keep it from finishing.
-    co_return status.has_error_code(ErrorCode::kConflict) ? Error{ErrorCode::kTimeout, status.error().message} : status;
+    co_return status.has_error_code(ErrorCode::kConflict) ? Error{ErrorCode::kTimeout, status.error().message}
+                                                          : status;
   }
 
   Client& client_;
@@ -98,7 +101,8 @@ class InheritanceWorkload final : public Workload {
 
   Task<> run_operation(Client& client) override {
     if (tree_count_ == kMaxTreeCount) co_return;
-    record_outcome("policy of a tree", co_await PolicyChange(client).run(parent_id_, std::to_string(++tree_count_)));
+    record_outcome("policy of a tree",
+                   co_await PolicyChange(client).run(parent_id_, std::to_string(++tree_count_)));
   }
 
   Task<> check_files(Client& /*client*/, const std::set<InodeId>& /*lost_inode_ids*/) override { co_return; }
