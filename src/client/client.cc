@@ -58,7 +58,6 @@ class Client::Implementation {
   Implementation(ClientOptions options, std::unique_ptr<ClusterConnection> connection)
       : context(std::move(options), std::move(connection)) {
     context.names.get_leases().set_enabled(context.options.uses_leases);
-    if (context.options.defers_creates) context.names.get_leases().enable_exclusive_leases();
   }
 
   FileWriter* find_writer(InodeId inode_id) {
@@ -335,57 +334,9 @@ Task<Result<OpenFile>> Client::create_unnamed_file(Credentials credentials, Link
   co_return OpenFile(std::move(handle));
 }
 
-std::optional<OpenFile> Client::defer_create(const Credentials& credentials, const Link& link,
-                                             uint32_t mode) {
-  ClientContext& context = implementation_->context;
-  const Attributes* directory = context.names.get_leases().find_exclusive_directory(credentials, link);
-  if (directory == nullptr || directory->default_acl || (mode & ~ACCESSPERMS) != 0 ||
-      !validate_name(link.name))
-    return std::nullopt;
-  const std::optional<InodeId> inode_id = context.names.take_reserved_id(link);
-  if (!inode_id) return std::nullopt;
-  const WallTime now = get_runtime().get_wall_time();
-  InodeReply reply{.attributes = {.inode_id = *inode_id,
-                                  .mode = mode & ~credentials.umask,
-                                  .user_id = credentials.user_id,
-                                  .group_id = (directory->mode & S_ISGID) != 0 ? directory->group_id
-                                                                               : credentials.group_id,
-                                  .link_count = 1,
-                                  .access_time = now,
-                                  .modification_time = now,
-                                  .change_time = now},
-                   .layout = make_file_layout(*directory->policy)};
-  context.caller.add_open_reference(*inode_id);
-  auto handle = std::make_unique<OpenFile::Handle>(context, credentials, kWriteAccess, std::move(reply));
-  handle->writer->defer_create(
-      {.header = {credentials},
-       .directory_id = link.directory_id,
-       .name = link.name,
-       .mode = mode,
-       .open = {.access = kWriteAccess, .should_keep_open = true, .should_lease_whole_file = true},
-       .reserved_id = *inode_id});
-  return OpenFile(std::move(handle));
-}
-
 std::optional<Attributes> Client::find_committed_attributes(InodeId inode_id) {
   const FileWriter* writer = implementation_->find_writer(inode_id);
   return writer == nullptr ? std::nullopt : std::optional(writer->get_committed_attributes());
-}
-
-std::optional<Attributes> Client::find_deferred_attributes(InodeId inode_id) {
-  FileWriter* writer = implementation_->find_writer(inode_id);
-  if (writer == nullptr || !writer->is_create_deferred()) return std::nullopt;
-  Attributes attributes = writer->get_committed_attributes();
-  writer->apply_buffered_writes(attributes);
-  return attributes;
-}
-
-Task<InodeId> Client::finish_create(InodeId inode_id) {
-  FileWriter* writer = implementation_->find_writer(inode_id);
-  if (writer == nullptr) co_return inode_id;
-  const std::shared_ptr<FileWriter> reference = writer->shared_from_this();
-  co_await writer->finish_create();
-  co_return writer->get_committed_attributes().inode_id;
 }
 
 void Client::apply_buffered_writes(Attributes& attributes) {

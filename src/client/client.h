@@ -80,16 +80,6 @@ class Client {
   // atomically, and that disappears if it is not published.
   Task<Result<OpenFile>> create_unnamed_file(Credentials credentials, Link link, PutOptions options = {});
 
-  // Opens a new file with O_WRONLY and O_CREAT, and sends nothing. The create follows with the file's first
-  // commit, before any request that would see it, or within a second. Returns nullopt without an exclusive
-  // lease.
-  std::optional<OpenFile> defer_create(const Credentials& credentials, const Link& link, uint32_t mode);
-  // Returns nullopt unless the inode's create is still deferred.
-  std::optional<Attributes> find_deferred_attributes(InodeId inode_id);
-  // Call it before the id of such a file is passed to any other function. Returns the id to pass, which
-  // differs if the lease was lost.
-  Task<InodeId> finish_create(InodeId inode_id);
-
   // For callers that mix open files with get_namespace().
 
   // Updates the size and modification time in `attributes` with this client's own writes. Call it on every

@@ -30,11 +30,6 @@ struct ClientOptions {
   // a client whose clocks have stopped then reads old data (journal/bugs/m2-frozen-lease-holder.md). Turn it
   // on for repeated reads on hosts that are never frozen, where it tripled the rate of small reads.
   bool uses_leases = false;
-  // Takes exclusive leases for Client::defer_create(), which saves a new file one of its three durable steps
-  // (journal/333-exclusive-directory-leases.md). It is off because a create is then not durable when it
-  // returns. Turn it on for many small files in directories that only this client uses. It needs
-  // `uses_leases`.
-  bool defers_creates = false;
 };
 
 struct PutOptions {

@@ -62,7 +62,7 @@ std::shared_ptr<FileWriter> FileWriter::attach_file(ClientContext& context, cons
 
 FileWriter::FileWriter(ClientContext& context, const Attributes& attributes, const FileLayout& layout)
     : context_(context),
-      initial_inode_id_(attributes.inode_id),
+      inode_id_(attributes.inode_id),
       attributes_(attributes),
       layout_(std::make_shared<FileLayout>(layout)) {
   context_.file_writers.emplace(inode_id_, this);
@@ -71,10 +71,7 @@ FileWriter::FileWriter(ClientContext& context, const Attributes& attributes, con
 
 FileWriter::~FileWriter() {
   context_.caller.remove_open_reference(inode_id_);
-  for (const InodeId inode_id : {initial_inode_id_, inode_id_}) {
-    const auto entry = context_.file_writers.find(inode_id);
-    if (entry != context_.file_writers.end() && entry->second == this) context_.file_writers.erase(entry);
-  }
+  context_.file_writers.erase(inode_id_);
 }
 
 Task<> FileWriter::wait_for_buffer_space() {
@@ -348,7 +345,6 @@ Task<> FileWriter::flush() {
   seal_buffers();
   flushed_sequence_ = queued_sequence_;
   co_await wait_for_sequence(flushed_sequence_);
-  if (deferred_create_) co_await finish_create();
 }
 
 Task<> FileWriter::publish_changes([[maybe_unused]] std::shared_ptr<FileWriter> self) {

@@ -51,13 +51,6 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   FileWriter(const FileWriter&) = delete;
   ~FileWriter();
 
-  // The file does not exist yet. `request`, which has its reserved id, is sent with the first commit.
-  void defer_create(CreateRequest request);
-  bool is_create_deferred() const { return deferred_create_ != nullptr; }
-  // Sends a deferred create now. If that finds the name taken or the reserved id void, the writer continues
-  // with the file that has the name, and get_committed_attributes() returns another id.
-  Task<> finish_create();
-
   // A failed save is reported by the later calls of each caller that wrote some of its bytes. If one of them
   // is removed first, the file is flagged (FileLayout::failed_save). A write-back does not say which mapping
   // was stored into, so any caller with `is_read_write` can report failed stores. They make the file
@@ -213,14 +206,6 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   // Call it before a buffer is selected. It seals the open buffers if they have another lease than `source`.
   void select_lease(WriteSource source);
-  // Replaces kDeferredCreateIncarnation by `incarnation`, which is zero if the create got no lease.
-  void record_create_lease(uint64_t incarnation);
-
-  // Deferred creates, in file_writer_create.cc.
-  void expedite_create();
-  Task<> send_deferred_create();
-  Task<Result<InodeReply>> create_with_first_change();
-  Task<Result<InodeReply>> open_by_name();
 
   // Failed saves, in file_writer_failure.cc.
   Task<> discard_buffers(Error error);
@@ -240,10 +225,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<> resend_flag(std::shared_ptr<FileWriter> self, FlagFailedSaveRequest request);
 
   ClientContext& context_;
-  const InodeId initial_inode_id_;
-  InodeId inode_id_ = initial_inode_id_;
-  std::unique_ptr<CreateRequest> deferred_create_;
-  TimePoint create_deadline_ = TimePoint::max();
+  const InodeId inode_id_;
   Attributes attributes_;                         // The newest seen. They never include the commit in flight.
   std::shared_ptr<const FileLayout> layout_;      // The newest seen. It decides the shape of new blobs.
   WallTime last_write_time_;                      // It rises with each write.
@@ -291,8 +273,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   uint64_t lease_incarnation_ = 0;
   uint64_t open_lease_incarnation_ = 0;  // Of all open buffers.
-  uint64_t create_lease_incarnation_ = kDeferredCreateIncarnation;
-  ContentVersion lease_version_;  // For the next leased commit.
+  ContentVersion lease_version_;         // For the next leased commit.
 
   bool is_committer_running_ = false;
   bool is_commit_in_flight_ = false;

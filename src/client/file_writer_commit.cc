@@ -56,7 +56,6 @@ void FileWriter::wake_committer() {
 Task<> FileWriter::run_committer([[maybe_unused]] std::shared_ptr<FileWriter> self) {
   // Lets the caller of wake_committer() finish its changes to the queue.
   co_await yield_now();
-  if (deferred_create_) co_await send_deferred_create();
   while (!queue_.empty() || write_back_deadline_ != TimePoint::max()) {
     if (get_time() >= write_back_deadline_) seal_idle_buffers();
     if (queue_.empty()) {
@@ -67,7 +66,7 @@ Task<> FileWriter::run_committer([[maybe_unused]] std::shared_ptr<FileWriter> se
       co_await run_first_operation();
     } else if (const Status status = co_await commit_batch(co_await wait_for_batch()); !status) {
       co_await discard_buffers(status.error());
-      if (context_.discard_handler) context_.discard_handler(initial_inode_id_);
+      if (context_.discard_handler) context_.discard_handler(inode_id_);
     }
     changes_finished_.notify_all();
   }

@@ -11,8 +11,7 @@ bool FileWriter::has_unleased_changes() const {
 }
 
 void FileWriter::select_lease(WriteSource source) {
-  uint64_t incarnation = is_leased(source) && !has_unleased_changes() ? lease_incarnation_ : 0;
-  if (incarnation == kDeferredCreateIncarnation) incarnation = create_lease_incarnation_;
+  const uint64_t incarnation = is_leased(source) && !has_unleased_changes() ? lease_incarnation_ : 0;
   if (incarnation != open_lease_incarnation_) seal_buffers();
   open_lease_incarnation_ = incarnation;
   // Every change up to this version precedes the end of the call that is being buffered.
@@ -20,22 +19,9 @@ void FileWriter::select_lease(WriteSource source) {
     lease_version_ = get_content_version(attributes_);
 }
 
-void FileWriter::record_create_lease(uint64_t incarnation) {
-  create_lease_incarnation_ = incarnation;
-  lease_version_ = get_content_version(attributes_);
-  const auto replace_placeholder = [incarnation](uint64_t& value) {
-    if (value == kDeferredCreateIncarnation) value = incarnation;
-  };
-  replace_placeholder(open_lease_incarnation_);
-  for (const auto& change : queue_) replace_placeholder(change->lease_incarnation);
-  for (const auto& [index, change] : open_chunks_) replace_placeholder(change->lease_incarnation);
-  if (open_append_) replace_placeholder(open_append_->lease_incarnation);
-}
-
 Task<> FileWriter::flush_leased_writes() {
   if (has_open_leased_append()) co_await wait_for_complete_append();
   if (open_lease_incarnation_ != 0) seal_buffers();
-  if (deferred_create_) co_await finish_create();
   uint64_t sequence = 0;
   for (const auto& change : queue_) {
     if (change->lease_incarnation != 0) sequence = change->sequence;

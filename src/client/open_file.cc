@@ -182,14 +182,7 @@ Task<Result<std::optional<uint64_t>>> OpenFile::seek(uint64_t offset, SeekTarget
   co_await handle_->writer->flush();
   RIDGE_CO_TRY(
       handle_->writer->check_unsaved_range(handle_->caller, {std::min(offset, kMaxFileSize), kMaxFileSize}));
-  if (handle_->reader.get_inode_id() == get_inode_id())
-    co_return co_await handle_->reader.seek(offset, target);
-  // A deferred create has continued with another inode.
-  const Credentials& credentials = handle_->caller.credentials;
-  RIDGE_CO_ASSIGN(GetLayoutReply reply, co_await handle_->context.fetch_layout(credentials, get_inode_id()));
-  FileReader reader(handle_->context, credentials,
-                    {.attributes = reply.attributes, .layout = std::move(reply.layout)});
-  co_return co_await reader.seek(offset, target);
+  co_return co_await handle_->reader.seek(offset, target);
 }
 
 void OpenFile::set_writer_credentials(Credentials credentials) {

@@ -20,9 +20,6 @@ enum class WriteSource : uint8_t {
 
 inline constexpr Duration kAppendPartTimeout = 2s;
 
-// Stands for the incarnation of the range lease that a deferred create will get.
-inline constexpr uint64_t kDeferredCreateIncarnation = UINT64_MAX;
-
 // The range lease on the whole file that came with an open.
 struct OpenLease {
   uint64_t open_number = 0;  // Zero if there is none.

@@ -105,9 +105,9 @@ Task<Result<ChangeContentsReply>> WritePath::commit(CommitWriteRequest request, 
   co_return reply;
 }
 
-Task<Result<InodeReply>> WritePath::commit(CreateRequest request, StoredChunks chunks, bool is_deferred) {
+Task<Result<InodeReply>> WritePath::commit(CreateRequest request, StoredChunks chunks) {
   PendingCommit pending(std::move(chunks), *request.contents, caller_.get_connection());
-  Result<InodeReply> reply = co_await names_.create(std::move(request), is_deferred);
+  Result<InodeReply> reply = co_await names_.create(std::move(request));
   if (!reply)
     co_await pending.record_failure(reply.error().code);
   else if (reply->is_written)

@@ -21,8 +21,8 @@ class WritePath {
   // These send `request` with `chunks`, which have distinct indexes, as its contents. Redundancy that is
   // still being stored is committed in the background. After an error, the chunks must be stored again.
   Task<Result<ChangeContentsReply>> commit(CommitWriteRequest request, StoredChunks chunks);
-  // `request.contents` is set. `is_deferred` is that of NamespaceClient::create().
-  Task<Result<InodeReply>> commit(CreateRequest request, StoredChunks chunks, bool is_deferred = false);
+  // `request.contents` is set.
+  Task<Result<InodeReply>> commit(CreateRequest request, StoredChunks chunks);
 
   // Ends the background work and releases the grants, waiting at most a few seconds. No StoredChunk may
   // exist.

@@ -4,10 +4,6 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
-#ifdef __x86_64__
-#include <cpuid.h>
-#endif
-
 #include <algorithm>
 #include <array>
 #include <latch>
@@ -71,20 +67,6 @@ bool is_ignored_option(std::string_view name) {
          name.starts_with("comment=") || name.starts_with("user=");
 }
 
-// A hypervisor can freeze a guest together with all of its clocks. Only x86 has a flag for it.
-bool is_known_to_lack_hypervisor() {
-#ifdef __x86_64__
-  constexpr unsigned kHypervisorFlag = 1U << 31;
-  unsigned eax = 0;
-  unsigned ebx = 0;
-  unsigned ecx = 0;
-  unsigned edx = 0;
-  return __get_cpuid(1, &eax, &ebx, &ecx, &edx) != 0 && (ecx & kHypervisorFlag) == 0;
-#else
-  return false;
-#endif
-}
-
 Status check_thread_limit() {
   std::latch finished(1);
   std::vector<std::jthread> threads;
@@ -131,7 +113,6 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
   Dispatcher dispatcher(context);
   if (options.uses_directory_aliases) context.directory_nodes.enable_aliases();
   if (!options.uses_kernel_timeouts) context.kernel_leases.disable_timeouts();
-  if (options.client.defers_creates) context.enable_deferred_creates();
   Event initialized;
   Event stopped;
   const std::function<void()> report_initialized = [&initialized] { initialized.set(); };
@@ -167,11 +148,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
 Status apply_mount_options(const std::vector<std::string>& names, MountOptions& options) {
   const bool can_assert_users = options.client.connection.key.identity.role != Role::kUser;
   bool allows_other_users = ::geteuid() == 0 && can_assert_users;
-  // The kernel's timeouts stop while the host is suspended, so only an option turns them on.
-  const bool asks_for_leases =
-      std::ranges::count(names, "leases") + std::ranges::count(names, "deferred_creates") > 0;
-  options.client.uses_leases = asks_for_leases || is_known_to_lack_hypervisor();
-  options.uses_kernel_timeouts = asks_for_leases;
+  options.client.uses_leases = false;
   options.client.connection.load_owner.reset();  // LoadRecorder counts for the calling processes instead.
   for (const std::string& name : names) {
     if (name == "allow_other" || name == "noallow_other") {
@@ -183,7 +160,7 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
     } else if (name == "nopolling") {
       options.uses_polling = false;
     } else if (name == "deferred_creates") {
-      options.client.defers_creates = true;
+      options.client.uses_leases = true;  // An option of 0.5.0, which implied `leases`.
     } else if (name == "parallel_renames") {
       options.uses_directory_aliases = true;
     } else if (std::ranges::count(kFuseOptions, name) > 0) {
@@ -191,7 +168,7 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
     } else if (!is_ignored_option(name) && std::ranges::count(names, "sloppy") == 0) {
       return make_error(ErrorCode::kInvalidArgument,
                         "unknown mount option '{}'; the options are allow_other, noallow_other, leases, "
-                        "noleases, notimeouts, nopolling, deferred_creates, parallel_renames, {}",
+                        "noleases, notimeouts, nopolling, parallel_renames, {}",
                         name, fmt::join(kFuseOptions, ", "));
     }
   }

@@ -15,10 +15,6 @@
 // through the renewal shard, which tells the client, and says how long the client may still be valid. The
 // client releases its content leases on a shard where it has had no file open for some time.
 //
-// An exclusive lease lets its holder defer creates in a directory. A conflicting request runs only once the
-// holder has sent them, or has been silent for too long. No stored state depends on that wait: a late create
-// is checked like any other.
-//
 // A range lease lets a mount buffer writes. No conflicting request runs until the holder has committed them,
 // or its session has ended.
 
@@ -38,10 +34,6 @@ inline constexpr int kLeaseGracePeriodCount = 2;
 // Content leases are valid for this many validity periods after a renewal. The shard waits for one more, in
 // which a client that is cut off drops its pages.
 inline constexpr int kContentValidityPeriodCount = 5;
-// A deferred create is sent within this many validity periods, even without a recall.
-inline constexpr int kCreateDeferralPeriodCount = 2;
-// The shard waits for the holder of an exclusive lease until this many periods after its validity has ended.
-inline constexpr int kExclusiveWaitPeriodCount = 5;
 // In a recall of LeaseKind::kContents: the shard does not know the holder's open files, so any of them may
 // have changed. The holder drops its LeaseKind::kInode leases, and opens its files again.
 inline constexpr InodeId kAllFiles{};
@@ -51,8 +43,7 @@ enum class LeaseKind : uint8_t {
   kPresentNames,  // No name is removed from the directory or replaced, and its permissions do not change.
   kAbsentNames,   // The directory gets no name outside the holder's name set, and keeps its permissions.
   kContents,      // No other session changes the contents of a file that the session has open.
-  kExclusive,     // No other session reads or changes the directory's names, and nobody lists, changes or
-                  // removes it.
+  kExclusive,     // Unused.
   kRanges,      // Only in a recall: the session commits the file's leased writes, and loses its range leases.
   kDelegation,  // Only in a recall: the shard of `inode_id` has ended its delegation to the recalling shard.
   kPermissions,  // The directory keeps its permissions and its own name. Its entries may change.
@@ -86,7 +77,7 @@ struct PollRecallsReply {
   std::vector<LeaseKey> keys;  // The recalls that follow `acknowledged_sequence`, in order.
 };
 
-// A recall of LeaseKind::kContents, kExclusive or kRanges. Recalls are numbered from 1 for each holder.
+// A recall of LeaseKind::kContents or kRanges. Recalls are numbered from 1 for each holder.
 struct ContentRecall {
   InodeId inode_id{};
   uint64_t sequence = 0;
@@ -198,7 +189,7 @@ struct ReleaseRangesRequest {
 struct LeaseNameSetReply {
   std::optional<LeaseGrant> lease;                // Absent if the directory is too large or is being changed.
   std::vector<DirectoryCursor> name_hashes;       // Empty if an existing lease was extended.
-  std::optional<Attributes> exclusive_directory;  // Set if `lease` includes LeaseKind::kExclusive.
+  std::optional<Attributes> exclusive_directory;  // Never set.
 };
 
 // A read that takes a LeaseKind::kAbsentNames lease on a directory that is not partitioned. The name set has
@@ -210,9 +201,9 @@ struct LeaseNameSetRequest {
 
   RequestHeader header;  // `name_set_id` is not zero, and rises with each new name set of the session.
   InodeId directory_id{};
-  bool is_extension = false;  // The client has the hashes of an earlier reply for this name set.
-  bool should_be_exclusive = false;
-  bool has_kernel_cache = false;  // See OpenOptions.
+  bool is_extension = false;         // The client has the hashes of an earlier reply for this name set.
+  bool should_be_exclusive = false;  // Ignored.
+  bool has_kernel_cache = false;     // See OpenOptions.
 };
 
 }  // namespace ridge

@@ -475,13 +475,6 @@ Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope,
 }
 
 void Dispatcher::start_getattr(const KernelRequest& request, bool has_handle) {
-  // Stream libraries call fstat(2) before their first write.
-  if (const auto attributes = context_.client.find_deferred_attributes(InodeId{request.node_id})) {
-    // Only the reply to the create has given the kernel this inode, so that reply has been applied.
-    context_.page_cache.get_forced_sizes().record_locked_request(InodeId{request.node_id});
-    context_.channel.send_attributes(request.handle, *attributes);
-    return;
-  }
   // stat(2) names no handle, and lseek(2) does.
   start_request(request, handle_getattr, to_inode_id(request.node_id), has_handle);
 }

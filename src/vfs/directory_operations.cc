@@ -118,12 +118,8 @@ Task<Status> handle_readdir(Request& request, uint64_t handle_id, size_t capacit
   co_return {};
 }
 
-// Each change of a name other than a deferred create is durable when it returns.
-Task<Status> handle_fsyncdir(Request& request, InodeId inode_id) {
-  request.mark_as_repeatable();
-  co_await request.get_namespace().get_leases().get_deferred_creates().finish_directory(inode_id);
-  co_return {};
-}
+// Each change of a name is durable when it returns.
+Task<Status> handle_fsyncdir(Request& /*request*/) { co_return {}; }
 
 Task<Status> handle_releasedir(Request& request, uint64_t handle_id) {
   request.get_context().directories.remove(handle_id);
@@ -142,9 +138,7 @@ void Dispatcher::start_readdir(const KernelRequest& request, uint64_t handle_id,
   start_request(request, handle_readdir, handle_id, capacity, offset);
 }
 
-void Dispatcher::start_fsyncdir(const KernelRequest& request) {
-  start_request(request, handle_fsyncdir, to_inode_id(request.node_id));
-}
+void Dispatcher::start_fsyncdir(const KernelRequest& request) { start_request(request, handle_fsyncdir); }
 
 void Dispatcher::start_releasedir(const KernelRequest& request, uint64_t handle_id) {
   start_unchecked_request(request, handle_releasedir, handle_id);

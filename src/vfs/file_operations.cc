@@ -125,14 +125,10 @@ enum class WriteKind : uint8_t {
 bool is_append(WriteKind kind) { return kind == WriteKind::kAppend || kind == WriteKind::kContinuedAppend; }
 
 Task<Result<uint64_t>> fetch_size(Client& client, InodeId inode_id) {
-  std::optional<Attributes> attributes = client.find_deferred_attributes(inode_id);
-  if (!attributes) {
-    RIDGE_CO_ASSIGN(InodeReply reply, co_await client.get_namespace().get_inode({}, inode_id));
-    RIDGE_CO_TRY(co_await client.wait_for_concurrent_commit(reply.attributes));
-    attributes = reply.attributes;
-  }
-  client.apply_buffered_writes(*attributes);
-  co_return attributes->size;
+  RIDGE_CO_ASSIGN(InodeReply reply, co_await client.get_namespace().get_inode({}, inode_id));
+  RIDGE_CO_TRY(co_await client.wait_for_concurrent_commit(reply.attributes));
+  client.apply_buffered_writes(reply.attributes);
+  co_return reply.attributes.size;
 }
 
 Task<Status> buffer_bytes(const Request& request, FileHandle& handle, WriteKind kind, uint64_t offset,

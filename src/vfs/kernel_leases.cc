@@ -38,8 +38,7 @@ const Attributes* KernelLeases::find_attributes(InodeId inode_id, FileType type)
 }
 
 std::optional<Result<InodeReply>> KernelLeases::find_entry(const Credentials& credentials, const Link& link) {
-  if (!leases_.is_enabled() || leases_.get_deferred_creates().has_name(link.directory_id, link.name))
-    return std::nullopt;
+  if (!leases_.is_enabled()) return std::nullopt;
   const Attributes* attributes = nullptr;
   if (const auto entry = leases_.find_entry(credentials, names_.get_name_shard(link.directory_id, link.name),
                                             link.directory_id, link.name)) {

@@ -41,7 +41,7 @@ Task<Status> report_save_failure(const Request& request, OpenFile& file, Status 
 
 Task<Status> prepare_lock(Request& request, OpenFile& file, FileLock lock) {
   MountContext& context = request.get_context();
-  const InodeId inode_id = co_await context.client.finish_create(file.get_inode_id());
+  const InodeId inode_id = file.get_inode_id();
   co_await wait_for_lock_releases(context, inode_id);
   // The loss of the lock would discard these earlier writes too.
   if (!context.client.get_shard_caller().get_lock_fences().has_fences())

@@ -70,7 +70,7 @@ struct FileHandle {
   bool is_synchronous = false;
   bool may_have_lost_lock = false;  // The mount had a lost lock at the last close of a descriptor.
   pid_t opening_thread_id = 0;
-  InodeId leased_inode_id{};      // The id of `file` changes if a deferred create finds its name taken.
+  InodeId leased_inode_id{};      // That of `file`.
   bool has_failed_write = false;  // True if a write has failed, and no truncation has followed.
   IncompleteAppend incomplete_append;
   Semaphore write_mutex{1};  // The kernel sends all requests of one asynchronous write at once.
@@ -120,11 +120,6 @@ struct PrivateMountState {
 
 // The state of a mount.
 struct MountContext {
-  void enable_deferred_creates() {
-    defers_creates = true;
-    if (client.get_namespace().get_leases().is_enabled()) walks.disable();
-  }
-
   Client& client;
   KernelChannel& channel;
   KernelCache& kernel_cache;
@@ -151,7 +146,6 @@ struct MountContext {
   LookupOpens lookup_opens;
   // That of each thread's FUSE_CREATE, until the getattr that follows it.
   BoundedCache<pid_t, std::weak_ptr<FileHandle>> created_handles;
-  bool defers_creates = false;
   StreamDetector read_streams;
   HandleTable<FileHandle> files;
   // The writable ones whose open(2) may still send its truncation: an inode, the opening thread and a handle

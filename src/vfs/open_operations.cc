@@ -191,32 +191,13 @@ Task<Result<OpenFile>> create_file(Request& request, Link link, int flags, mode_
   co_return file;
 }
 
-// Only the shard can decide O_EXCL, and a read needs the file on its shard.
-std::optional<OpenFile> defer_create(const Request& request, const Link& link, int flags, mode_t mode) {
-  if (!request.get_context().defers_creates || (flags & (O_ACCMODE | O_EXCL)) != O_WRONLY)
-    return std::nullopt;
-  return request.get_client().defer_create(request.get_credentials(), link, mode & ALLPERMS);
-}
-
 Task<Status> handle_create(Request& request, Link link, mode_t mode, FileInfo info) {
   request.begin_name_change(link);
   RIDGE_CO_TRY(co_await wait_for_mount_path(request));
   MountContext& context = request.get_context();
   WriteBatchers& batchers = get_create_batchers(request, link);
-  if (std::optional<OpenFile> file = defer_create(request, link, info.flags, mode)) {
-    const Attributes attributes = file->get_cached_attributes();
-    context.refresher.record_reported_size(attributes);
-    RIDGE_CO_ASSIGN(const ContentLease lease,
-                    co_await lease_contents(request, *file, info, context.page_cache.get_recall_count()));
-    register_file(request, std::move(*file), lease, info);
-    context.pending_creates.record_deferred_create();
-    expect_save(request, info.handle_id, batchers.saves, batchers.saves);
-    finish_open(context, info.handle_id, reply_to_create(request, attributes, info),
-                /*should_refresh=*/false);
-    co_return {};
-  }
   const InodeId directory_id = link.directory_id;
-  if (context.pending_creates.record_create(directory_id, request.get_thread_id(), context.defers_creates) &&
+  if (context.pending_creates.record_create(directory_id, request.get_thread_id()) &&
       (co_await request.get_inspector().inspect_create_call(request.get_thread_id())).open_flags) {
     context.pending_creates.enable();
     context.kernel_leases.get_names().cancel_updates(request.get_thread_id());
@@ -353,10 +334,8 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
   // The kernel repeats a call only once, however long that takes.
   const bool may_be_retry = context.retries.find(thread_id) != nullptr;
   context.retries.erase(thread_id);
-  std::optional<OpenFile> deferred_file = flags ? defer_create(request, link, *flags, mode) : std::nullopt;
-  if (const auto inode_id = flags && !may_be_retry && !deferred_file
-                                ? request.get_namespace().take_reserved_id(link)
-                                : std::nullopt) {
+  if (const auto inode_id =
+          flags && !may_be_retry ? request.get_namespace().take_reserved_id(link) : std::nullopt) {
     const Credentials credentials = request.get_credentials();
     const Attributes attributes{.inode_id = *inode_id,
                                 .mode = mode & ALLPERMS & ~credentials.umask,
@@ -373,10 +352,8 @@ Task<Status> create_before_open(Request& request, Link link, mode_t mode, std::o
     request.reply(&KernelChannel::send_entry, {attributes});
     co_return {};
   }
-  auto create = deferred_file ? return_file(std::move(*deferred_file))
-                              : create_file(request, std::move(link), flags.value_or(O_RDWR | O_EXCL), mode,
-                                            is_name_assumed_absent);
-  Result<OpenFile> file = co_await create;
+  Result<OpenFile> file = co_await create_file(request, std::move(link), flags.value_or(O_RDWR | O_EXCL),
+                                               mode, is_name_assumed_absent);
   // The repeated lookup finds the file, and the kernel knows whether that is an error.
   if (!flags && file.has_error_code(ErrorCode::kAlreadyExists))
     co_return Error{ErrorCode::kStaleHandle, file.error().message};

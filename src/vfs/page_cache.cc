@@ -45,9 +45,7 @@ PageCache::~PageCache() { client_.set_discard_handler(nullptr); }
 Task<Result<bool>> PageCache::add_file(const OpenFile& file, uint64_t recall_count_before_open,
                                        pid_t thread_id, bool is_read_write) {
   const InodeId inode_id = file.get_inode_id();
-  const WriteAccess access = !file.is_writable()                          ? WriteAccess::kNone
-                             : client_.find_deferred_attributes(inode_id) ? WriteAccess::kDeferredCreate
-                                                                          : WriteAccess::kWrite;
+  const WriteAccess access = file.is_writable() ? WriteAccess::kWrite : WriteAccess::kNone;
   RIDGE_CO_ASSIGN(const bool has_changed,
                   co_await leases_.add_file(file.get_cached_attributes(), recall_count_before_open, access,
                                             file.get_open_lease()));

@@ -7,8 +7,6 @@ namespace {
 
 // The change cannot be undone, and costs a lone writer one more request for each file.
 constexpr uint64_t kMinConcurrentCreateCount = 4;
-// A directory's exclusive lease arrives within this many creates.
-constexpr uint64_t kCreateCountBeforeLease = 16;
 // No open follows if the caller is killed, or if it called mknod(2) and could not be inspected. The
 // intervals are counted, so that a pause of the mount does not end the wait.
 constexpr Duration kOpenWaitInterval = 1s;
@@ -16,11 +14,10 @@ constexpr int kMaxOpenWaitCount = 30;
 
 }  // namespace
 
-bool PendingCreates::record_create(InodeId directory_id, pid_t thread_id, bool may_defer_creates) {
+bool PendingCreates::record_create(InodeId directory_id, pid_t thread_id) {
   const LastCreate* last = last_creates_.find(directory_id);
   if (last != nullptr && last->thread_id != thread_id && !last->handle.expired()) ++concurrent_create_count_;
-  return concurrent_create_count_ >=
-         kMinConcurrentCreateCount + (may_defer_creates ? kCreateCountBeforeLease : 0);
+  return concurrent_create_count_ >= kMinConcurrentCreateCount;
 }
 
 void PendingCreates::record_handle(InodeId directory_id, pid_t thread_id, std::weak_ptr<void> handle) {

@@ -39,9 +39,8 @@ class PendingCreates {
   };
 
   // Returns true once several threads have created files in one directory at the same time.
-  bool record_create(InodeId directory_id, pid_t thread_id, bool may_defer_creates);
+  bool record_create(InodeId directory_id, pid_t thread_id);
   bool has_concurrent_creates() const { return concurrent_create_count_ > 0; }
-  void record_deferred_create() { concurrent_create_count_ = 0; }
   // Call it when the FUSE_CREATE of record_create() has opened `handle`.
   void record_handle(InodeId directory_id, pid_t thread_id, std::weak_ptr<void> handle);
 

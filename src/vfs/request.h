@@ -154,13 +154,6 @@ class Request final : private InterruptHandler {
   TaskGroup interrupt_monitor_;
 };
 
-// A handler that names an inode needs it on its shard.
-template <typename Argument>
-Task<> finish_deferred_create(Client& client, Argument& argument) {
-  if constexpr (std::same_as<Argument, InodeId>) argument = co_await client.finish_create(argument);
-  co_return;
-}
-
 template <typename... Parameters>
 Task<> run_request(MountContext& context, KernelRequest kernel_request, LimitClass limit_class,
                    Task<Status> (*handler)(Request&, Parameters...),
@@ -179,8 +172,6 @@ Task<> run_request(MountContext& context, KernelRequest kernel_request, LimitCla
   if (const auto create =
           request.get_context().pending_creates.find_running_create(InodeId{request.get_node_id()}))
     co_await create->finished.wait();
-  if (request.get_context().defers_creates)
-    (co_await finish_deferred_create(request.get_client(), arguments), ...);
   request.finish(co_await handler(request, std::move(arguments)...));
 }
 

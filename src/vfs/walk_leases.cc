@@ -45,7 +45,6 @@ bool WalkTracker::try_follow_call() {
 }
 
 bool WalkTracker::try_stop_following() {
-  if (is_disabled_) return true;
   count_call();
   if (!is_busy()) return false;
   if (!std::exchange(has_followed_calls_, false)) return true;
@@ -163,7 +162,7 @@ Task<> WalkTracker::resume_walk(Thread thread, Link link, CredentialsReader read
     walk.source.reset();
     walk.needs_validation = false;
   }
-  const std::optional<Credentials> credentials = is_disabled_ ? std::nullopt : read_credentials();
+  const std::optional<Credentials> credentials = read_credentials();
   if (!credentials) co_return;
   const auto leased_reply = kernel_leases_.find_entry(*credentials, link);
   // A create is tracked even if it needs no lookup, for the rename that may follow.

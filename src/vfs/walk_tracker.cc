@@ -171,7 +171,6 @@ WalkTracker::GetattrResult WalkTracker::continue_call(ThreadState& state, NodeId
 
 Task<WalkTracker::GetattrResult> WalkTracker::handle_getattr(Thread thread, InodeId inode_id,
                                                              CredentialsReader read_credentials) {
-  if (is_disabled_) co_return std::optional<Attributes>();
   if (!is_followed(thread.id)) {
     if (std::optional<Attributes> attributes = co_await repeat_unleased_attributes(thread, inode_id))
       co_return attributes;
@@ -284,7 +283,6 @@ void WalkTracker::finish_lookup(Thread thread, std::string_view name, Result<Ino
   const bool may_seem_absent =
       reply.has_error_code(ErrorCode::kNotFound) || reply.has_error_code(ErrorCode::kStalePath);
   if (reply || (may_seem_absent && !is_known_read)) nodes_.record_name(link);
-  if (is_disabled_) return;
   created_files_.erase(link);
   // The kernel then walks the link's target, which is not in the call.
   if (reply && reply->attributes.type == FileType::kSymlink) {

@@ -57,10 +57,6 @@ class WalkTracker {
   WalkTracker(Client& client, CallerInspector& inspector, DirectoryNodes& nodes, KernelLeases& kernel_leases)
       : client_(client), inspector_(inspector), nodes_(nodes), kernel_leases_(kernel_leases) {}
 
-  // For deferred creates, which carry no path and need the leases that failed lookups lead to. The mount must
-  // have leases.
-  void disable() { is_disabled_ = true; }
-
   // The functions with a thread are only for one that still waits for the reply.
 
   // Call it for each getattr. Returns the reply if the request is a permission check that memory can answer,
@@ -264,7 +260,6 @@ class WalkTracker {
   // A running thread's state is never evicted, because its walk may await its validation.
   absl::node_hash_map<pid_t, ThreadState> states_;
   size_t max_state_count_ = 0;
-  bool is_disabled_ = false;
   bool has_followed_calls_ = false;
   uint32_t call_count_ = 0;  // In the interval that ends at `interval_end_time_`.
   TimePoint interval_end_time_ = TimePoint::min();

@@ -33,7 +33,7 @@ JsonObject = dict[str, Any]
 def make_command(*arguments: Argument, program: Path = RIDGE) -> list[bytes]:
     if arguments[:1] == ("mount",):
         options = {option for value in arguments if isinstance(value, str) for option in value.split(",")}
-        if options.isdisjoint({"leases", "noleases", "deferred_creates"}):
+        if options.isdisjoint({"leases", "noleases"}):
             arguments = ("mount", "-o", MOUNT_MODE, *arguments[1:])
     return [os.fsencode(str(value) if isinstance(value, int) else value) for value in (program, *arguments)]
 

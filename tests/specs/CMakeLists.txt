@@ -36,12 +36,6 @@ add_model_test(three_writes contents holds MAX_VALUE=3 MAX_TERM=2)
 add_model_test(bug_page_lease_overtakes_recall contents fails BUG_PAGE_LEASE_OVERTAKES_RECALL MAX_VALUE=3
                MAX_TERM=2)
 
-add_model_test(one_holder exclusive holds)
-foreach(bug ACCEPT_RECALLED_GRANT DEFER_EXCLUSIVE_CREATE LATE_CREATE_REPLACES NO_RECALL RELEASE_BEFORE_CREATE)
-  string(TOLOWER ${bug} name)
-  add_model_test(bug_${name} exclusive fails BUG_${bug})
-endforeach()
-
 add_model_test(two_writers layout holds WORKER_COUNT=1)
 add_model_test(two_workers layout holds WRITER_COUNT=1)
 add_model_test(two_writers_and_two_workers layout holds HAS_SECOND_COPY=0)

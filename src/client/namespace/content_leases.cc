@@ -47,7 +47,7 @@ Task<Result<bool>> ContentLeases::add_file(const Attributes& attributes, uint64_
   ++file->reference_count;
   const bool is_writable = access != WriteAccess::kNone;
   if (shard.last_recall_number > recall_count_before_open) open_lease = {};
-  if (is_writable) range_leases_.add_file(inode_id, access == WriteAccess::kDeferredCreate, open_lease);
+  if (is_writable) range_leases_.add_file(inode_id, open_lease);
   absl::Cleanup remove_reference = [&] { remove_file(inode_id, is_writable); };
   if (is_writable) RIDGE_CO_TRY(co_await range_leases_.register_writer(inode_id));
   FileVersion current_version = version;

@@ -21,7 +21,7 @@ class ExternalCache : public WriteBuffers {
   virtual std::optional<Attributes> find_committed_attributes(InodeId /*inode_id*/) { return std::nullopt; }
 };
 
-enum class WriteAccess : uint8_t { kNone, kWrite, kDeferredCreate };
+enum class WriteAccess : uint8_t { kNone, kWrite };
 
 // Keeps an ExternalCache coherent (protocol/lease_messages.h, specs/contents.pml). Another client's save
 // returns only after drop_pages() and refresh_size() have finished, or after this client's lease has expired.

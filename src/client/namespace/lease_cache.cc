@@ -194,15 +194,6 @@ bool LeaseCache::is_name_absent(const Credentials& credentials, InodeId director
   return true;
 }
 
-const Attributes* LeaseCache::find_exclusive_directory(const Credentials& credentials, const Link& link) {
-  if (!should_lease_exclusively_ || deferred_creates_.has_name(link.directory_id, link.name) ||
-      !is_name_absent(credentials, link.directory_id, link.name)) {
-    return nullptr;
-  }
-  const NameSet& name_set = get_shard(get_shard_id(link.directory_id)).name_sets.at(link.directory_id);
-  return name_set.exclusive_directory ? &*name_set.exclusive_directory : nullptr;
-}
-
 LeaseCache::RequestStamp LeaseCache::stamp_request(ShardId shard_id) {
   ShardLeases& shard = get_shard(shard_id);
   if (is_enabled_ && shard.renewal.size() == 0) {
@@ -277,10 +268,9 @@ std::optional<TimePoint> LeaseCache::accept_grant(const RequestStamp& stamp, con
   const int grace_period_count = has_kernel_cache() ? kLeaseGracePeriodCount : 0;
   const TimePoint end_time =
       stamp.send_time + (kLeaseLifetimePeriodCount - grace_period_count) * grant.validity_period;
-  // The shard counts from its last grant, which can be much later than the request. It waits as long for the
-  // holder of an exclusive lease as for that of a content lease.
-  const int period_count = should_lease_exclusively_ ? kContentPollingPeriodCount : kLeaseLifetimePeriodCount;
-  shard.last_end_time = std::max(shard.last_end_time, get_time() + period_count * grant.validity_period);
+  // The shard counts from its last grant, which can be much later than the request.
+  shard.last_end_time =
+      std::max(shard.last_end_time, get_time() + kLeaseLifetimePeriodCount * grant.validity_period);
   shard.polling_extended.notify_all();
   if (shard.polling.size() == 0) shard.polling.spawn(poll_recalls(shard));
   if (grant.recall_sequence < shard.recall_sequence) return std::nullopt;
@@ -343,11 +333,10 @@ uint64_t LeaseCache::add_to_name_set(InodeId directory_id, std::string_view name
 void LeaseCache::request_name_set(InodeId directory_id, NameSet& name_set, bool is_extension) {
   name_set.next_request_time = TimePoint::max();
   background_requests_.spawn(
-      lease_name_set({{.credentials = name_set.credentials, .name_set_id = name_set.id},
-                      directory_id,
-                      is_extension,
-                      should_lease_exclusively_,
-                      has_kernel_cache()}));
+      lease_name_set({.header = {.credentials = name_set.credentials, .name_set_id = name_set.id},
+                      .directory_id = directory_id,
+                      .is_extension = is_extension,
+                      .has_kernel_cache = has_kernel_cache()}));
 }
 
 Task<> LeaseCache::lease_name_set(LeaseNameSetRequest request) {
@@ -368,7 +357,6 @@ Task<> LeaseCache::lease_name_set(LeaseNameSetRequest request) {
   }
   name_set.hashes.insert(reply->name_hashes.begin(), reply->name_hashes.end());
   name_set.end_time = *end_time;
-  name_set.exclusive_directory = reply->exclusive_directory;
   name_set.next_request_time = stamp.send_time + (*end_time - stamp.send_time) / 2;
 }
 
@@ -396,8 +384,6 @@ void LeaseCache::set_holder(ShardLeases& shard, uint64_t holder_id) {
   shard.holder_id = holder_id;
   shard.has_content_leases = false;
   ++shard.holder_change_count;
-  shard.exclusive_releases.cancel_all();
-  shard.exclusive_recalls.clear();
   shard.valid_until = shard.last_end_time = shard.content_polling_end_time = TimePoint::min();
   shard.is_content_polling_suspended = false;
   shard.recalls_received.notify_all();
@@ -423,8 +409,6 @@ Task<Result<PollRecallsReply>> LeaseCache::acknowledge_recalls(ShardLeases& shar
     // A mount that is stopping may still have leased writes, so its range leases end only with its session.
     request.unfinished_range_recalls = {{kAllFiles}};
   }
-  for (const auto& [directory_id, sequence] : shard.exclusive_recalls)
-    request.unfinished_recalls.push_back({directory_id, sequence});
   std::ranges::sort(request.unfinished_recalls);
   shard.has_finished_recalls = false;
   return caller_.get_connection().call_shard(shard.shard_id, request);
@@ -449,7 +433,6 @@ void LeaseCache::process_recall(ShardLeases& shard, LeaseKey key) {
       shard.name_sets.erase(key.inode_id);
       break;
     case LeaseKind::kExclusive:
-      shard.exclusive_releases.spawn(release_exclusive_lease(shard, key.inode_id));
       break;
     case LeaseKind::kRanges:
       if (content_handler_ != nullptr)
@@ -463,19 +446,6 @@ void LeaseCache::process_recall(ShardLeases& shard, LeaseKey key) {
       if (content_handler_ != nullptr)
         content_handler_->handle_recall(shard.shard_id, {key.inode_id, shard.recall_sequence});
   }
-}
-
-Task<> LeaseCache::release_exclusive_lease(ShardLeases& shard, InodeId directory_id) {
-  if (const auto entry = shard.name_sets.find(directory_id); entry != shard.name_sets.end())
-    entry->second.exclusive_directory.reset();
-  if (!deferred_creates_.has_directory(directory_id) ||
-      RIDGE_IS_BUG_PLANTED("release-before-deferred-create"))
-    co_return;
-  RIDGE_RECORD_BRANCH("recall waited for a deferred create");
-  shard.exclusive_recalls.try_emplace(directory_id, shard.recall_sequence);
-  co_await deferred_creates_.finish_directory(directory_id);
-  shard.exclusive_recalls.erase(directory_id);
-  report_finished_recalls(shard.shard_id);
 }
 
 void LeaseCache::report_finished_recalls(ShardId shard_id) {

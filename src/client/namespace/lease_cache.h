@@ -9,7 +9,6 @@
 
 #include <memory>
 
-#include "client/namespace/deferred_creates.h"
 #include "client/namespace/own_changes.h"
 #include "client/namespace/shard_caller.h"
 #include "protocol/namespace_messages.h"
@@ -130,13 +129,7 @@ class LeaseCache {
   void record_missing_name(const Credentials& credentials, InodeId directory_id);
   // Call it before creating the name. Returns the value for RequestHeader::name_set_id.
   uint64_t add_to_name_set(InodeId directory_id, std::string_view name);
-
-  // From then on it asks for an exclusive lease with each name set.
-  void enable_exclusive_leases() { should_lease_exclusively_ = true; }
-  // Returns the directory's attributes if the name is absent, and `credentials` may defer its create.
-  const Attributes* find_exclusive_directory(const Credentials& credentials, const Link& link);
   Duration get_validity_period(ShardId shard_id) { return get_shard(shard_id).validity_period; }
-  DeferredCreates& get_deferred_creates() { return deferred_creates_; }
 
   // The client's content leases on a shard are valid for kContentValidityPeriodCount periods from
   // `start_time`.
@@ -185,7 +178,6 @@ class LeaseCache {
     absl::flat_hash_set<DirectoryCursor> hashes;
     uint32_t miss_count = 0;
     TimePoint next_request_time = TimePoint::min();
-    std::optional<Attributes> exclusive_directory;
   };
   struct ShardLeases {
     bool is_valid_for(Duration duration) const;
@@ -217,9 +209,6 @@ class LeaseCache {
     Condition recalls_received;         // Also when the holder changes.
     bool has_finished_recalls = false;  // They are not reported yet.
     TaskGroup reporting;
-    // The sequence numbers of the recalls that wait for deferred creates, by directory.
-    absl::btree_map<InodeId, uint64_t> exclusive_recalls;
-    TaskGroup exclusive_releases;
   };
 
   ShardLeases& get_shard(ShardId shard_id);
@@ -235,7 +224,6 @@ class LeaseCache {
   void set_holder(ShardLeases& shard, uint64_t holder_id);
   Task<Result<PollRecallsReply>> acknowledge_recalls(ShardLeases& shard, bool should_wait);
   void process_recall(ShardLeases& shard, LeaseKey key);
-  Task<> release_exclusive_lease(ShardLeases& shard, InodeId directory_id);
   void stop_content_polling(ShardLeases& shard);
   static void resume_content_polling(ShardLeases& shard);
   Task<> poll_recalls(ShardLeases& shard);
@@ -249,10 +237,8 @@ class LeaseCache {
 
   ShardCaller& caller_;
   bool is_enabled_ = false;
-  bool should_lease_exclusively_ = false;
   ContentRecallHandler* content_handler_ = nullptr;
   KernelCacheHandler* kernel_handler_ = nullptr;
-  DeferredCreates deferred_creates_;
   OwnChanges own_changes_;
   uint64_t last_request_number_ = 0;
   uint64_t last_name_set_id_ = 0;

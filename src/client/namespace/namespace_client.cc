@@ -57,9 +57,6 @@ void NamespaceClient::finish_open(const Result<InodeReply>& reply, const OpenOpt
 
 template <typename Request>
 Task<Result<typename Request::Reply>> NamespaceClient::mutate_name(Request& request) {
-  co_await deferred_creates_.finish_name(request.directory_id, request.name);
-  if constexpr (std::same_as<Request, RenameRequest>)
-    co_await deferred_creates_.finish_name(request.new_directory_id, request.new_name);
   for (bool was_route_reset = false;;) {
     const ShardId shard_id = get_name_shard(request.directory_id, request.name);
     LeaseCache::ChangeScope scope(leases_, shard_id, request.header);
@@ -79,8 +76,6 @@ Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, 
                                                        std::string name, OpenOptions open) {
   co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   RIDGE_CO_TRY(validate_name(name));
-  if (deferred_creates_.has_name(directory_id, name))
-    co_await deferred_creates_.finish_name(directory_id, name);
   // Only a shard validates a path.
   const bool may_use_leases = credentials.assumed_path.empty();
   LookupRequest request{{std::move(credentials)}, directory_id, std::move(name), open};
@@ -161,11 +156,9 @@ Task<Result<InodeReply>> NamespaceClient::set_attributes(Credentials credentials
   co_return reply;
 }
 
-Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request, bool is_deferred) {
+Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request) {
   co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   RIDGE_CO_TRY(validate_name(request.name));
-  if (!is_deferred && deferred_creates_.has_name(request.directory_id, request.name))
-    co_await deferred_creates_.finish_name(request.directory_id, request.name);
   bool was_route_reset = false;
   for (InodeId missing_id{};;) {
     const ShardId shard_id = get_name_shard(request.directory_id, request.name);

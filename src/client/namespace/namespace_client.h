@@ -52,8 +52,7 @@ class NamespaceClient {
   // Creates or opens an inode of any type. Set `request.header.credentials`. With `contents`, kGrantClosed
   // also means that get_name_shard() has changed. If the reply then lacks `is_written`, the name is an
   // existing symbolic link, special file or file on another shard, and nothing was changed.
-  // `is_deferred` is for the owner of the name's entry in DeferredCreates.
-  Task<Result<InodeReply>> create(CreateRequest request, bool is_deferred = false);
+  Task<Result<InodeReply>> create(CreateRequest request);
   // Returns a value for CreateRequest::reserved_id. If there is none, the next create on that shard reserves
   // some.
   std::optional<InodeId> take_reserved_id(const Link& link);
@@ -138,7 +137,6 @@ class NamespaceClient {
   absl::btree_set<LockOwner> lock_owners_;  // That may hold a lock.
   absl::btree_map<ShardId, ReservedIds> reserved_ids_;
   LeaseCache leases_{caller_};
-  DeferredCreates& deferred_creates_ = leases_.get_deferred_creates();
   MountIdentity mount_;
   TimePoint next_registration_time_ = TimePoint::min();  // Of this mount as a lock holder.
   bool should_watch_owners_ = false;

@@ -40,12 +40,10 @@ Task<Result<uint64_t>> RangeLeases::lease_range(InodeId inode_id, File& file, Ra
   co_return reply.incarnation;
 }
 
-void RangeLeases::add_file(InodeId inode_id, bool is_create_deferred, OpenLease lease) {
+void RangeLeases::add_file(InodeId inode_id, OpenLease lease) {
   std::shared_ptr<File>& file = files_[inode_id];
   if (!file) {
     file = std::make_shared<File>(caller_.take_open_number());
-    file->has_whole_file = is_create_deferred;
-    if (is_create_deferred) file->incarnation = kDeferredCreateIncarnation;
     if (is_valid(inode_id, lease)) {
       RIDGE_RECORD_BRANCH("range lease came with the open");
       file->has_whole_file = true;

@@ -36,9 +36,9 @@ class RangeLeases {
     caller_.enable_range_leases();
   }
 
-  // For each writable handle. A deferred create leases its file itself. `lease` is that of the handle, unless
-  // kAllFiles was recalled since its open began.
-  void add_file(InodeId inode_id, bool is_create_deferred, OpenLease lease);
+  // For each writable handle. `lease` is that of the handle, unless kAllFiles was recalled since its open
+  // began.
+  void add_file(InodeId inode_id, OpenLease lease);
   // Call finish_leased_writes() first.
   void remove_file(InodeId inode_id);
   // Call it at the open. The only writer of a file then needs no request for its writes. It sends nothing if

@@ -31,7 +31,7 @@ struct LeaseHolder {
     return !recalled_keys.empty() || !unfinished_recalls.empty() || has_unfinished_range_recalls ||
            is_ending_delegation;
   }
-  // For LeaseKind::kContents and kExclusive.
+  // For LeaseKind::kContents.
   bool has_finished_recall(ContentRecall recall) const;
 
   uint64_t id = 0;  // Zero once it is removed.

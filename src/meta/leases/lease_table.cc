@@ -20,7 +20,7 @@ LeaseTable::LeaseTable(Leadership& leadership, ClusterConnection& connection, co
       holders_(options),
       delegations_(leadership, connection, holders_),
       contents_(leadership, holders_, delegations_, opens, maintenance_needed_),
-      metadata_(leadership, options, holders_, maintenance_needed_, release_hook_),
+      metadata_(leadership, options, holders_, maintenance_needed_),
       ranges_(holders_, opens, release_hook_),
       owner_watches_(leadership, connection) {
   tasks_.spawn(run_maintenance());

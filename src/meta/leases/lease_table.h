@@ -21,7 +21,7 @@ class LeaseTable {
   LeaseTable(Leadership& leadership, ClusterConnection& connection, const ShardOptions& options,
              const OpenTable& opens);
 
-  // Runs when a recalled exclusive lease or range lease has ended.
+  // Runs when a recalled range lease has ended.
   void set_release_hook(std::function<void()> hook) { release_hook_ = std::move(hook); }
   bool has_holder(uint64_t holder_id) const { return holders_.has_holder(holder_id); }
   // The client has stopped using its leases.
@@ -60,10 +60,6 @@ class LeaseTable {
   void recall_all_present_names() { metadata_.recall_all_present_names(); }
   void recall_name_leases(InodeId directory_id, bool name_exists) {
     metadata_.recall_name_leases(directory_id, name_exists);
-  }
-  bool grant_exclusive_lease(InodeId directory_id) { return metadata_.grant_exclusive_lease(directory_id); }
-  bool recall_exclusive_lease(InodeId directory_id, bool is_for_one_name) {
-    return metadata_.recall_exclusive_lease(directory_id, is_for_one_name);
   }
   bool has_passed(uint64_t barrier) const { return metadata_.has_passed(barrier); }
   Task<> wait_for_barrier(uint64_t barrier) { return metadata_.wait_for_barrier(barrier); }

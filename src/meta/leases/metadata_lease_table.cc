@@ -21,13 +21,8 @@ std::string make_record_key() { return make_key(KeyPrefix::kLeaseRecord); }
 }  // namespace
 
 MetadataLeaseTable::MetadataLeaseTable(Leadership& leadership, const ShardOptions& options,
-                                       HolderTable& holders, Condition& maintenance_needed,
-                                       const std::function<void()>& release_hook)
-    : leadership_(leadership),
-      options_(options),
-      holders_(holders),
-      maintenance_needed_(maintenance_needed),
-      release_hook_(release_hook) {
+                                       HolderTable& holders, Condition& maintenance_needed)
+    : leadership_(leadership), options_(options), holders_(holders), maintenance_needed_(maintenance_needed) {
   const auto record = load_record<LeaseRecord>(*BackgroundTransaction(leadership_), make_record_key());
   if (!record) return;
   RIDGE_RECORD_BRANCH("leases of an earlier term waited out");
@@ -42,7 +37,6 @@ MetadataLeaseTable::MetadataLeaseTable(Leadership& leadership, const ShardOption
 
 bool MetadataLeaseTable::can_grant(LeaseKey key) const {
   if (std::max(lease_count_, keys_.size()) >= kMaxLeaseCount || !has_passed(failover_barrier_)) return false;
-  if (key.kind == LeaseKind::kInode && exclusive_leases_.contains(key.inode_id)) return false;
   const auto state = keys_.find(key);
   return state == keys_.end() || get_time() >= state->second.next_grant_time;
 }
@@ -239,9 +233,6 @@ void MetadataLeaseTable::expire_leases() {
     if (leases.empty() && now >= current->second.next_grant_time) keys_.erase(current);
   }
   absl::erase_if(inode_barriers_, [this](const auto& entry) { return has_passed(entry.second); });
-  absl::erase_if(exclusive_leases_, [now](const auto& entry) {
-    return !entry.second.is_recalled && now >= entry.second.end_time;
-  });
 }
 
 Task<> MetadataLeaseTable::maintain_record() {

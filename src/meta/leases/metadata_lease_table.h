@@ -13,7 +13,7 @@ namespace ridge {
 
 struct RequestContext;
 
-// The leases on inodes and names (specs/lease.pml), and the exclusive leases on directories.
+// The leases on inodes and names (specs/lease.pml).
 //
 // A change is applied and replicated while its recalls are in flight. Each change that recalls a lease adds a
 // barrier, and barriers pass in order. A request replies only after the barriers of all inodes that it read
@@ -28,9 +28,9 @@ class MetadataLeaseTable {
   using InodeReleaseHook = std::function<void(SessionId, InodeId, std::optional<TimePoint> last_use_time)>;
 
   // Reads the record in a transaction of its own. `maintenance_needed` is notified when the record is
-  // written. `release_hook` runs when a recalled exclusive lease has ended.
+  // written.
   MetadataLeaseTable(Leadership& leadership, const ShardOptions& options, HolderTable& holders,
-                     Condition& maintenance_needed, const std::function<void()>& release_hook);
+                     Condition& maintenance_needed);
   void set_inode_release_hook(InodeReleaseHook hook) { inode_release_hook_ = std::move(hook); }
 
   // False if the table is full or the key was recalled a short time ago.
@@ -53,12 +53,6 @@ class MetadataLeaseTable {
   // Recalls what a change of one of the directory's names conflicts with.
   void recall_name_leases(InodeId directory_id, bool name_exists);
 
-  // Adds LeaseKind::kExclusive to the name set that the request has just leased, unless that conflicts.
-  bool grant_exclusive_lease(InodeId directory_id);
-  // Returns true until the directory's exclusive lease has ended. If `is_for_one_name`, it ignores the lease
-  // of the request's session, and all leases outside a request.
-  bool recall_exclusive_lease(InodeId directory_id, bool is_for_one_name);
-
   // These two enclose the transaction of a request. The second returns the barrier that its reply waits for.
   void begin_request(const RequestHeader& header);
   uint64_t finish_request(bool is_replay);
@@ -75,11 +69,6 @@ class MetadataLeaseTable {
   Task<> maintain_record();
 
  private:
-  struct ExclusiveLease {
-    std::shared_ptr<LeaseHolder> holder;
-    TimePoint end_time;
-    bool is_recalled = false;
-  };
   struct Lease {
     std::shared_ptr<LeaseHolder> holder;
     TimePoint end_time;
@@ -99,17 +88,14 @@ class MetadataLeaseTable {
   void end_lease(LeaseKey key, const Lease& lease, bool may_be_open = true);
   void add_barrier(Barrier barrier);
   Task<> pass_barriers();
-  Task<> end_exclusive_lease(std::shared_ptr<LeaseHolder> holder, ContentRecall recall, TimePoint deadline);
 
   Leadership& leadership_;
   const ShardOptions& options_;
   HolderTable& holders_;
   Condition& maintenance_needed_;
-  const std::function<void()>& release_hook_;
   InodeReleaseHook inode_release_hook_;
 
   absl::flat_hash_map<LeaseKey, KeyState> keys_;
-  absl::flat_hash_map<InodeId, ExclusiveLease> exclusive_leases_;
   size_t lease_count_ = 0;
   TimePoint last_valid_until_ = TimePoint::min();  // Of all holders, also those of earlier terms.
   bool has_record_ = false;

@@ -97,7 +97,6 @@ Status check_change(Namespace& services, RequestContext& context, const Director
   const Result<Inode> existing = load_unlocked_inode(services.shard, context.transaction, creation.inode.id);
   if (existing) {
     if (get_shard_id(existing->id) == services.shard.get_id()) return make_conflict_error(existing->id);
-    RIDGE_TRY(check_exclusive_lease(services.shard, existing->id));
     return check_entries_unlocked(services.shard, existing->id);
   }
   if (!existing.has_error_code(ErrorCode::kStaleHandle)) return existing.error();
@@ -145,7 +144,6 @@ Status check_change(Namespace& services, RequestContext& context, const Director
     return make_conflict_error(directory->id);
   }
   if (removal.requires_ownership) RIDGE_TRY(check_owner(context.caller, *directory));
-  RIDGE_TRY(check_exclusive_lease(services.shard, directory->id));
   RIDGE_TRY(check_entries_unlocked(services.shard, directory->id));
   if (directory->directory->entry_count == 0)
     return services.directory_watchers.revoke_watches(context.transaction, directory->id);

@@ -35,11 +35,6 @@ Result<PositionRange> get_partition_range(const Namespace& services, const Inode
                        get_partition_begin(index + 1, partition_count)};
 }
 
-Status check_exclusive_lease(Shard& shard, InodeId directory_id, bool is_for_one_name) {
-  if (!shard.get_leases().recall_exclusive_lease(directory_id, is_for_one_name)) return {};
-  return shard.get_intent_locks().request_wait("the directory's exclusive lease is being recalled");
-}
-
 Result<NameSlot> find_name(Namespace& services, RequestContext& context, InodeId directory_id,
                            std::string_view name) {
   RIDGE_TRY(validate_name(name));
@@ -48,7 +43,6 @@ Result<NameSlot> find_name(Namespace& services, RequestContext& context, InodeId
   const DirectoryCursor position = hash_name(directory_id, name);
   RIDGE_TRY(get_partition_range(services, *slot.directory, position));
   RIDGE_TRY(check_access(context.caller, *slot.directory, kExecuteAccess));
-  RIDGE_TRY(check_exclusive_lease(services.shard, directory_id, /*is_for_one_name=*/true));
   slot.key = make_entry_key(directory_id, position, name);
   RIDGE_TRY(services.shard.get_intent_locks().check_entry(slot.key));
   slot.entry = load_record<EntryRecord>(context.transaction, slot.key).value_or(EntryRecord{});

@@ -36,9 +36,6 @@ Result<Inode*> load_partition(Shard& shard, Transaction& transaction, InodeId di
 Result<PositionRange> get_partition_range(const Namespace& services, const Inode& directory,
                                           DirectoryCursor position);
 
-// Recalls the directory's exclusive lease. Until that has ended, it fails like a check of IntentLocks.
-Status check_exclusive_lease(Shard& shard, InodeId directory_id, bool is_for_one_name = false);
-
 // Checks the name, the locks, the partition and search permission, and reads the entry.
 Result<NameSlot> find_name(Namespace& services, RequestContext& context, InodeId directory_id,
                            std::string_view name);

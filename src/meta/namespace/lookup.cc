@@ -189,7 +189,6 @@ Task<Result<LeaseNameSetReply>> handle_lease_name_set(Namespace& services, const
   const auto lease_name_set = [&](RequestContext& context) -> Result<LeaseNameSetReply> {
     RIDGE_ASSIGN(const Inode* directory, load_partition(services.shard, context.transaction, directory_id));
     RIDGE_TRY(check_access(context.caller, *directory, kReadAccess | kExecuteAccess));
-    RIDGE_TRY(check_exclusive_lease(services.shard, directory_id, /*is_for_one_name=*/true));
     RIDGE_TRY(check_entries_unlocked(services.shard, directory_id));
     LeaseTable& leases = services.shard.get_leases();
     const uint64_t leased_id = leases.find_name_set_id(context, directory_id);
@@ -201,11 +200,6 @@ Task<Result<LeaseNameSetReply>> handle_lease_name_set(Namespace& services, const
     }
     reply.lease =
         leases.grant_lease(context, {directory_id, LeaseKind::kAbsentNames}, request.has_kernel_cache);
-    if (reply.lease && request.should_be_exclusive &&
-        check_access(context.caller, *directory, kWriteAccess) &&
-        leases.grant_exclusive_lease(directory_id)) {
-      reply.exclusive_directory = get_attributes(*directory);
-    }
     if (!reply.lease || is_extension) return reply;
     scan_entries(context.transaction, directory_id, {},
                  [&](DirectoryCursor position, std::string_view, EntryRecord) {

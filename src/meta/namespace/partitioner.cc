@@ -89,14 +89,10 @@ Task<Status> Partitioner::partition_directory(InodeId directory_id, bool are_ent
   const std::shared_ptr<void> entry_lock_block = locks.register_waiting_listing(directory_id);
   for (const TimePoint deadline = get_time() + kStepTimeout;;) {
     RIDGE_CO_TRY(co_await locks.wait_for_inode(directory_id, get_time() + kStepTimeout));
-    if (const Status status = check_entries_unlocked(shard_, directory_id); !status) {
-      locks.take_wait_request();
-      if (!co_await locks.wait_for_release(deadline)) co_return status;
-    } else if (shard_.get_leases().recall_exclusive_lease(directory_id, /*is_for_one_name=*/false)) {
-      co_await locks.wait_for_release(TimePoint::max());
-    } else {
-      break;
-    }
+    const Status status = check_entries_unlocked(shard_, directory_id);
+    if (status) break;
+    locks.take_wait_request();
+    if (!co_await locks.wait_for_release(deadline)) co_return status;
   }
   // The lock is not stored: without a decision, the end of the term aborts the transaction.
   locks.set_inode_lock(directory_id, true);

@@ -44,7 +44,6 @@ Result<DirectoryPage> read_page(Namespace& services, RequestContext& context,
   RIDGE_ASSIGN(const PositionRange range, get_partition_range(services, *directory, request.cursor));
   RIDGE_TRY(check_access(context.caller, *directory, kReadAccess));
   if (request.should_include_attributes) RIDGE_TRY(check_access(context.caller, *directory, kExecuteAccess));
-  RIDGE_TRY(check_exclusive_lease(services.shard, directory->id));
   DirectoryPage page{.next_cursor = range.end};
   const auto add_entry = [&](DirectoryCursor position, std::string_view name, EntryRecord entry) {
     // Names with one hash stay in one page, because a cursor cannot point between them.

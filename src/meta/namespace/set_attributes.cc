@@ -57,7 +57,6 @@ Result<Inode> load_changed_inode(Namespace& services, RequestContext& context,
   RIDGE_TRY(apply_attribute_change(context.caller, request.change, context.now, inode));
   if (may_add_readers(old_permissions, get_permissions(inode)))
     record_new_readers(services.shard, context.session_id, inode);
-  RIDGE_TRY(check_exclusive_lease(services.shard, inode.id));
   if (inode.directory && get_permissions(inode) != old_permissions &&
       !RIDGE_IS_BUG_PLANTED(request.change.access_acl ? "acl-keeps-ancestor-copies"
                                                       : "chmod-keeps-ancestor-copies"))

@@ -322,7 +322,6 @@ Task<Result<EmptyReply>> handle_set_retention(Namespace& services, const Identit
     if (get_shared_attributes(*directory) != get_shared_attributes(original) ||
         directory->directory->partition_count != original.directory->partition_count)
       return make_error(ErrorCode::kConflict, "directory inode {} was changed concurrently", original.id);
-    RIDGE_TRY(check_exclusive_lease(services.shard, original.id));
     return EmptyReply{};
   };
   co_return co_await run_planned<EmptyReply>(

@@ -4,7 +4,6 @@ import contextlib
 import functools
 import multiprocessing
 import os
-import platform
 import subprocess
 import threading
 import time
@@ -129,9 +128,6 @@ def test_default_client_answers_no_read_without_the_metadata_service(
     start_cluster: Callable[..., Cluster], mount_point: Path, interface: str
 ) -> None:
     """A client that was frozen with its clocks has the same view, and may have missed any change."""
-    if interface == "mount" and platform.machine() == "x86_64" and "hypervisor" not in Path(
-            "/proc/cpuinfo").read_text().split():
-        pytest.skip("a mount takes leases by default on a host without a hypervisor")
     cluster = start_cluster(storage_count=1)
     cluster.write_file("/file", b"saved")
     meta_pid = cluster.list_nodes()["meta-0"]["pid"]
@@ -147,3 +143,14 @@ def test_default_client_answers_no_read_without_the_metadata_service(
             read = pool.submit(read_size[interface])
             assert not wait([read], timeout=1).done
         assert read.result() == len(b"saved")
+
+
+def test_option_deferred_creates_defers_no_create(shared_cluster: Cluster, directories: tuple[Path, Path],
+                                                  mount_point: Path) -> None:
+    """The option of 0.5.0 is still accepted. A create changes its directory's time when the shard has it."""
+    shared_cluster.run("mount", "-o", "deferred_creates", mount_point)
+    directory = mount_point / directories[0].name
+    for index in range(100):
+        modification_time_ns = directory.stat().st_mtime_ns
+        with open_descriptor(directory / str(index), os.O_WRONLY | os.O_CREAT):
+            assert directory.stat().st_mtime_ns != modification_time_ns

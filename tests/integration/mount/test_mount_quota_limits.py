@@ -47,7 +47,7 @@ def test_usage_does_not_wrap_around(shared_cluster: Cluster, tree: Path) -> None
         assert get_used_bytes(shared_cluster, directory) == index << 60
 
 
-@pytest.mark.parametrize("options", [[], ["-o", "deferred_creates"]], ids=["default", "leases"])
+@pytest.mark.parametrize("options", [[], ["-o", "leases"]], ids=["default", "leases"])
 def test_closed_temporary_file_frees_its_quota(start_cluster, options: list[str]) -> None:
     cluster = start_cluster(storage_count=2)
     tree = cluster.mount(*options)

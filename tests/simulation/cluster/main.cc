@@ -102,7 +102,6 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
                              make_range_lease_workload(cluster, scenario),
                              make_open_file_workload(scenario),
                              make_create_workload(),
-                             make_deferred_create_workload(scenario),
                              make_quota_workload(scenario),
                              make_owner_quota_workload(),
                              make_tree_workload(cluster),

@@ -40,8 +40,7 @@ Task<> run_thread(kernel::Kernel& kernel, MountWorkload& workload, const MountSt
 }
 
 // The programs end with the mount's process.
-Task<> serve_mount(Client& client, Mount& mount, bool defers_creates,
-                   const std::vector<MountWorkload*>& workloads) {
+Task<> serve_mount(Client& client, Mount& mount, const std::vector<MountWorkload*>& workloads) {
   kernel::Kernel kernel(mount.kernel_host, mount.host.get_clock(),
                         draw_value<Duration>({100us, 5ms, 30ms, 100ms}));
   kernel.connection.pause_before_reply = [&mount] {
@@ -58,7 +57,6 @@ Task<> serve_mount(Client& client, Mount& mount, bool defers_creates,
                        .kernel_cache = kernel_cache,
                        .inspector = inspector,
                        .page_watchdog = watchdog};
-  if (defers_creates) context.enable_deferred_creates();
   if (draw_boolean(0.15)) context.directory_nodes.enable_aliases();
   // As after concurrent creates in one directory.
   kernel.is_create_refused = draw_boolean(0.3);
@@ -78,12 +76,11 @@ Task<> serve_mount(Client& client, Mount& mount, bool defers_creates,
 Task<> run_mount(SimulatedCluster& cluster, Mount& mount, const std::vector<MountWorkload*>& workloads) {
   const ClientOptions options{.connection = cluster.get_connection_options({.role = Role::kMount}),
                               .cache_bytes = draw_value<uint64_t>({0, 64 * kMiB}),
-                              .uses_leases = mount.uses_leases,
-                              .defers_creates = mount.uses_leases && draw_boolean(0.3)};
+                              .uses_leases = mount.uses_leases};
   for (; !mount.state.is_stopping; co_await sleep_for(100ms)) {
     const auto client = co_await Client::connect(options);
     if (!client) continue;
-    co_await serve_mount(**client, mount, options.defers_creates, workloads);
+    co_await serve_mount(**client, mount, workloads);
     std::ignore = co_await (*client)->close();
   }
 }

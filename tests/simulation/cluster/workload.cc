@@ -64,8 +64,7 @@ Task<> WorkloadRunner::run_client() {
                           .write_buffer_bytes = scenario_.write_buffer_bytes,
                           .cache_bytes = draw_value<uint64_t>({0, 64 * kMiB}),
                           .unavailable_timeout = draw_value<Duration>({100ms, 3s}),
-                          .uses_leases = draw_boolean(scenario_.lease_probability),
-                          .defers_creates = draw_boolean(0.5)};
+                          .uses_leases = draw_boolean(scenario_.lease_probability)};
     // A short timeout leaves requests in flight whose caller has given up.
     options.connection.shard_timeout = draw_value<Duration>({2s, 60s, 60s});
     options.connection.write_shape = {

@@ -44,8 +44,6 @@ std::unique_ptr<Workload> make_range_lease_workload(SimulatedCluster& cluster, c
 std::unique_ptr<Workload> make_open_file_workload(const Scenario& scenario);
 // Creates files exclusively, with reserved inode ids.
 std::unique_ptr<Workload> make_create_workload();
-// Creates files under exclusive leases, while other clients access their names.
-std::unique_ptr<Workload> make_deferred_create_workload(const Scenario& scenario);
 // Fills a tree with a quota, and moves files and directories between trees.
 std::unique_ptr<Workload> make_quota_workload(const Scenario& scenario);
 std::unique_ptr<Workload> make_owner_quota_workload();
