@@ -1,6 +1,7 @@
 #include "cli/command_line.h"
 
 #include <algorithm>
+#include <cstdio>
 #include <span>
 
 #include "cli/output.h"
@@ -102,7 +103,10 @@ int CommandLine::run(int argument_count, char** arguments) {
   } catch (const CLI::ParseError& error) {
     return static_cast<int>(report_parse_error(error));
   }
-  const Result<ExitCode> result = handlers_.at(get_selected_command(&root_))(global_options_);
+  Result<ExitCode> result = handlers_.at(get_selected_command(&root_))(global_options_);
+  // Some file systems, such as a mount of the store, report a failed write only at the close.
+  if (std::fclose(stdout) != 0 && result && *result != ExitCode::kFailure)
+    result = make_system_error(errno, "cannot write to standard output");
   if (!result) print_error(result.error().message);
   return static_cast<int>(result ? *result : ExitCode::kFailure);
 }

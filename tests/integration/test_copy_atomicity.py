@@ -121,3 +121,28 @@ def test_later_source_directory_wins(shared_cluster, store_directory, tmp_path, 
                        f"ridge:{store_directory}")
     for index in range(8):
         assert shared_cluster.read_file(f"{store_directory}{copy_path}/{index}")[:10] == b"later"
+
+
+def test_cat_reports_the_failed_save_of_its_output(start_cluster):
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    cluster.write_file("/source", os.urandom(500_000))
+    cluster.run("mkdir", "ridge:/limited")
+    cluster.run("quota", "set", "ridge:/limited", "--bytes", "64K")
+    output = os.open(cluster.mount() / "limited/copy", os.O_WRONLY | os.O_CREAT)
+    # The command starts once this process has closed its own descriptor.
+    arguments = ["sh", "-c", 'read line; exec "$@"', "sh", *make_command("cat", "ridge:/source")]
+    command = subprocess.Popen(arguments, env=cluster.environment, stdin=subprocess.PIPE, stdout=output,
+                               stderr=subprocess.PIPE)
+    os.close(output)
+    assert b"quota" in command.communicate(b"\n", COMMAND_TIMEOUT_S)[1] and command.returncode == 1
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs a file of another group")
+def test_copy_replaces_a_file_whose_group_is_unmapped(shared_cluster, store_directory, tmp_path):
+    shared_cluster.write_file(f"{store_directory}/file", b"new")
+    (tmp_path / "file").write_text("old")
+    os.chown(tmp_path / "file", -1, 1001)
+    command = make_command("cp", f"ridge:{store_directory}/file", tmp_path)
+    subprocess.run(["unshare", "--map-root-user", *command], env=shared_cluster.environment, check=True,
+                   timeout=COMMAND_TIMEOUT_S)
+    assert (tmp_path / "file").read_text() == "new"

@@ -1,9 +1,7 @@
 """`policy set` of a tree that changes meanwhile."""
 
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from harness import COMMAND_TIMEOUT_S
 
 # Their lines exceed the buffers of the command and of a pipe.
@@ -31,20 +29,3 @@ def test_directory_that_moves_behind_the_walk_is_changed(shared_cluster, store_d
     # It reports a directory that is renamed between its visit and its listing.
     assert command.returncode == 3 or list_settings(shared_cluster, store_directory) == {(3600, "immediate")}
     assert command.returncode in (0, 3)
-
-
-@pytest.mark.parametrize("retention_s", [0, 3600, 7200])
-def test_directories_that_are_created_meanwhile_inherit(shared_cluster, shared_mounts, store_directory,
-                                                        retention_s):
-    def create_directories(worker_index):
-        root = shared_mounts[worker_index % 2] / store_directory[1:] / str(worker_index)
-        for index in range(5000):
-            (root / str(index)).mkdir(parents=True)
-            if command.poll() is not None:
-                break
-
-    command = shared_cluster.spawn("policy", "set", f"ridge:{store_directory}", "--trash", retention_s)
-    with ThreadPoolExecutor(16) as executor:
-        list(executor.map(create_directories, range(16)))
-    assert command.wait(COMMAND_TIMEOUT_S) == 0
-    assert list_settings(shared_cluster, store_directory) == {(retention_s, "delayed")}

@@ -88,6 +88,13 @@ def test_removal_survives_a_restart_of_all_metadata_nodes(start_cluster, large_t
 def test_removal_stops_although_its_tree_gets_its_name_back(shared_cluster, store_directory, large_tree):
     tree, other = f"{store_directory}/tree", f"{store_directory}/other"
     process, _ = start_blocked_removal(shared_cluster, large_tree, tree)
+    file_counts = []
+
+    def has_job_stalled():
+        file_counts.append(len(list_files(shared_cluster, tree)))
+        return file_counts[-3:] == file_counts[-1:] * 3
+
+    wait_until(has_job_stalled, "the job waits for its reader", interval_s=0.5)
     shared_cluster.run("mv", f"ridge:{tree}", f"ridge:{other}")
     kept_count = len(list_files(shared_cluster, other))
     shared_cluster.run("mv", f"ridge:{other}", f"ridge:{tree}")

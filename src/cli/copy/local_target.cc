@@ -38,9 +38,11 @@ Status rename_temporary_file(const std::string& temporary_path, const std::strin
 // `should_copy_mode` its mode and ACL.
 Status copy_permissions(const std::string& path, const struct stat& existing, int descriptor,
                         bool should_copy_mode) {
+  // EINVAL is for an id that the user namespace does not map.
+  const auto is_refused = [] { return errno == EPERM || errno == EINVAL; };
   const bool has_group = ::fchown(descriptor, existing.st_uid, existing.st_gid) == 0 ||
-                         (errno == EPERM && ::fchown(descriptor, -1, existing.st_gid) == 0);
-  if (!has_group && errno != EPERM) return make_write_error(errno, path);
+                         (is_refused() && ::fchown(descriptor, -1, existing.st_gid) == 0);
+  if (!has_group && !is_refused()) return make_write_error(errno, path);
   if (!should_copy_mode) return {};
   std::string acl(XATTR_SIZE_MAX, '\0');
   const ssize_t acl_size = ::getxattr(path.c_str(), kAccessAclName, acl.data(), acl.size());
