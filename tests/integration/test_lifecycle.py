@@ -148,26 +148,32 @@ def test_only_unused_files_expire_and_the_trash_has_them(cluster):
 
 
 def test_tree_that_returns_to_its_rule_gets_the_whole_delay(cluster):
-    delay_s = 10
+    assert any(check_returning_trees(cluster, delay_s) for delay_s in (10, 40, 160)), \
+        "the files were always due before they left the rule"
+
+
+def check_returning_trees(cluster, delay_s):
+    """Returns False if the files were due before they left the rule."""
+    root = f"/delay-{delay_s}"
     names = ("tree", "file", "inner-rule", "hard-link")
-    cluster.run("mkdir", "ridge:/kept", *(f"ridge:/runs/{name}" for name in names))
+    cluster.run("mkdir", "-p", f"ridge:{root}/kept", *(f"ridge:{root}/runs/{name}" for name in names))
     for name in names:
-        cluster.write_file(f"/runs/{name}/file", b"contents")
-    mount = cluster.mount()
+        cluster.write_file(f"{root}/runs/{name}/file", b"contents")
+    mount = cluster.mount() / root[1:]
     os.link(mount / "runs/hard-link/file", mount / "runs/other-name")
-    cluster.run("lifecycle", "set", "ridge:/runs", "--expire-after", f"{delay_s}s")
+    cluster.run("lifecycle", "set", f"ridge:{root}/runs", "--expire-after", f"{delay_s}s")
     start_time = time.monotonic()
     time.sleep(3)
-    cluster.run("lifecycle", "set", "ridge:/runs/inner-rule", "--expire-after", "1h")
+    cluster.run("lifecycle", "set", f"ridge:{root}/runs/inner-rule", "--expire-after", "1h")
     moved_paths = ("runs/tree", "runs/file/file", "runs/hard-link")
     for index, path in enumerate(moved_paths):
         os.rename(mount / path, mount / f"kept/{index}")
     entry_time = time.monotonic()
     if entry_time - start_time >= delay_s - 1:
-        pytest.skip("the files were due before they left the rule")
+        return False
     for index, path in enumerate(moved_paths):
         os.rename(mount / f"kept/{index}", mount / path)
-    cluster.run("lifecycle", "remove", "ridge:/runs/inner-rule")
+    cluster.run("lifecycle", "remove", f"ridge:{root}/runs/inner-rule")
     lifetimes_s = {}
 
     def record_expiries():
@@ -178,6 +184,7 @@ def test_tree_that_returns_to_its_rule_gets_the_whole_delay(cluster):
 
     wait_until(record_expiries, "all files have expired")
     assert min(lifetimes_s.values()) >= delay_s, lifetimes_s
+    return True
     cluster.run("fsck")
 
 

@@ -130,8 +130,13 @@ def test_immediate_sync_replaces_a_copy_on_a_silent_server(start_cluster, call, 
 
 
 @pytest.mark.parametrize("sync_mode", ["delayed", "immediate"])
-def test_copy_does_not_commit_the_blobs_of_a_rolled_back_disk(start_cluster, tmp_path, sync_mode):
-    cluster = start_cluster(storage_count=3)
+def test_copy_does_not_commit_the_blobs_of_a_rolled_back_disk(start_cluster, tmp_path_factory, sync_mode):
+    assert any(check_copy_beside_rollback(start_cluster(storage_count=3), tmp_path_factory.mktemp("copy"),
+                                          sync_mode) for _ in range(5)), "each upload ended before the pause"
+
+
+def check_copy_beside_rollback(cluster, tmp_path, sync_mode):
+    """Returns False if the upload ended before the pause."""
     cluster.run("policy", "set", "ridge:/", "-N", 2, "--sync", sync_mode)
     cluster.write_file("/file", b"old")
     cluster.wait_for_resync()
@@ -147,7 +152,7 @@ def test_copy_does_not_commit_the_blobs_of_a_rolled_back_disk(start_cluster, tmp
         time.sleep(0.001)
     with pause_processes(upload.pid):
         if cluster.get_layout("/file")["size"] != len(b"old"):
-            pytest.skip("the upload ended before the pause")
+            return False
         cluster.run_local("kill", "storage-0")
         shutil.rmtree(disk)
         shutil.move(tmp_path / "old", disk)
@@ -157,6 +162,7 @@ def test_copy_does_not_commit_the_blobs_of_a_rolled_back_disk(start_cluster, tmp
     if sync_mode == "immediate":
         cluster.run_local("kill", "storage-1")
     assert cluster.read_file("/file") == contents
+    return True
 
 
 def test_mount_does_not_commit_the_blobs_of_a_rolled_back_disk(start_cluster, tmp_path, mount_point):

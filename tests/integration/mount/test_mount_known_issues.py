@@ -10,6 +10,9 @@ from mount_support import (KERNEL_VERSION, check_libc_result, libc, mount_withou
                            open_descriptor, requires_root)
 from test_mount_kernel_size import RWF_NOAPPEND
 
+# A save in the background can hide an issue in one attempt, so a test repeats it with each of these files.
+FILE_NAMES = [f"file-{index}" for index in range(50)]
+
 
 def test_incremental_backup_sees_a_later_save(directories):
     path, other_path = (directory / "file" for directory in directories)
@@ -24,25 +27,27 @@ def test_incremental_backup_sees_a_later_save(directories):
     check_outcome(backup_contents, b"new")
 
 
-@mark_known_issue("FUSE omits the flags of a write call", is_deterministic=False)
+@mark_known_issue("FUSE omits the flags of a write call")
 @requires_root
 @pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="RWF_NOAPPEND needs Linux 6.9")
 def test_rwf_noappend_at_the_size_keeps_its_offset(shared_cluster, directories, tmp_path):
     flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
-    with (mount_without_caller_access(shared_cluster, tmp_path / "mount") as root,
-          open_descriptor(root / directories[0].name / "file", flags) as writer):
-        with open_descriptor(directories[0] / "file", flags) as other_writer:
-            os.write(other_writer, b"record")
-            os.pwritev(writer, [b"header"], 0, RWF_NOAPPEND)
-    check_outcome((directories[0] / "file").read_bytes()[:6], b"header")
+    with mount_without_caller_access(shared_cluster, tmp_path / "mount") as root:
+        for name in FILE_NAMES:
+            with (open_descriptor(root / directories[0].name / name, flags) as writer,
+                  open_descriptor(directories[0] / name, flags) as other_writer):
+                os.write(other_writer, b"record")
+                os.pwritev(writer, [b"header"], 0, RWF_NOAPPEND)
+            check_outcome((directories[0] / name).read_bytes()[:6], b"header")
 
 
-@mark_known_issue("the kernel does not send syncfs", is_deterministic=False)
+@mark_known_issue("the kernel does not send syncfs")
 def test_syncfs_saves_buffered_writes(directories):
-    with open_descriptor(directories[0] / "file", os.O_WRONLY | os.O_CREAT) as writer:
-        os.write(writer, b"buffered")
-        check_libc_result(libc.syncfs(writer))
-        check_outcome((directories[1] / "file").read_bytes(), b"buffered")
+    for name in FILE_NAMES:
+        with open_descriptor(directories[0] / name, os.O_WRONLY | os.O_CREAT) as writer:
+            os.write(writer, b"buffered")
+            check_libc_result(libc.syncfs(writer))
+            check_outcome((directories[1] / name).read_bytes(), b"buffered")
 
 
 @mark_known_issue("the kernel decides the flock of a directory")
@@ -54,13 +59,14 @@ def test_flock_of_a_directory_excludes_another_mount(directories):
             fcntl.flock(contender, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-@mark_known_issue("the kernel computes the offset from its cached size", is_deterministic=False)
+@mark_known_issue("the kernel computes the offset from its cached size")
 def test_offset_after_an_append_is_its_end(directories):
     flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
-    with (open_descriptor(directories[0] / "file", flags) as writer,
-          open_descriptor(directories[1] / "file", flags) as other_writer):
-        records = {writer: b"first", other_writer: b"other"}
-        for descriptor, record in records.items():
-            os.write(descriptor, record)
-        offsets = [os.lseek(descriptor, 0, os.SEEK_CUR) for descriptor in records]
-    check_outcome(sorted(offsets), [5, 10])
+    for name in FILE_NAMES:
+        with (open_descriptor(directories[0] / name, flags) as writer,
+              open_descriptor(directories[1] / name, flags) as other_writer):
+            records = {writer: b"first", other_writer: b"other"}
+            for descriptor, record in records.items():
+                os.write(descriptor, record)
+            offsets = [os.lseek(descriptor, 0, os.SEEK_CUR) for descriptor in records]
+        check_outcome(sorted(offsets), [5, 10])

@@ -14,8 +14,8 @@ from pathlib import Path
 import pytest
 from harness import COMMAND_TIMEOUT_S, Cluster, wait_until
 from lock_support import LOCK_KINDS, SCRIPT_PREFIX, is_locked, take_lock, try_lock
-from mount_support import (PYTHON, Directories, open_descriptor, pause_processes, requires_root, run_program,
-                           start_python, wait_for_blocked_request)
+from mount_support import (KERNEL_VERSION, PYTHON, Directories, open_descriptor, pause_processes,
+                           requires_root, run_program, start_python, wait_for_blocked_request)
 
 StartCluster = Callable[..., Cluster]
 OPEN_FLAGS = os.O_RDWR | os.O_CREAT
@@ -80,6 +80,7 @@ def delay_releases(mount_point: Path, control_directory: Path) -> Iterator[None]
 
 
 @requires_root
+@pytest.mark.skipif(KERNEL_VERSION < (6, 7), reason="Linux reuses a file's address at once from 6.7 on")
 @pytest.mark.parametrize("kind", ["flock", "ofd"])
 def test_late_release_keeps_the_lock_of_the_next_open(start_cluster: StartCluster, tmp_path: Path,
                                                       kind: str) -> None:
@@ -88,7 +89,9 @@ def test_late_release_keeps_the_lock_of_the_next_open(start_cluster: StartCluste
     with contextlib.ExitStack() as descriptors:
         locked_names = []
         with delay_releases(first, tmp_path):
-            for name in map(str, range(30)):
+            for name in map(str, range(300)):
+                if int(name) >= 30 and locked_names:
+                    break
                 with open_descriptor(first / name, OPEN_FLAGS) as descriptor:
                     take_lock(descriptor, kind)
                 # It succeeds only if the kernel has reused the owner id.
@@ -98,8 +101,7 @@ def test_late_release_keeps_the_lock_of_the_next_open(start_cluster: StartCluste
                 take_lock(descriptor, kind)
         with open_descriptor(second / "last", OPEN_FLAGS) as descriptor:
             take_lock(descriptor, kind)
-        if not locked_names:
-            pytest.skip("this kernel did not reuse the address of an open file description")
+        assert locked_names, "the kernel never reused the address of an open file description"
         assert [name for name in locked_names if not is_locked(second / name, kind)] == []
     wait_until(lambda: not any(is_locked(second / name, kind) for name in locked_names), "all are unlocked")
 

@@ -154,10 +154,16 @@ def test_refused_mkdir_keeps_the_entry_of_another_thread(start_cluster, monkeypa
     cluster = start_cluster(storage_count=1)
     mount_point, other_mount_point = cluster.mount("-o", options), cluster.mount()
     monkeypatch.chdir(mount_point)
-    path = Path("project/job/new")
+    assert any(check_mkdir_behind_create(cluster, mount_point, other_mount_point, f"project-{index}")
+               for index in range(20)), "mkdir was always scheduled before the create"
+
+
+def check_mkdir_behind_create(cluster, mount_point, other_mount_point, project_name):
+    """Returns False if mkdir was scheduled before the create."""
+    path = Path(project_name, "job/new")
     path.parent.mkdir(parents=True)
     with open_descriptor(path.parent, os.O_RDONLY) as directory, ThreadPoolExecutor(3) as executor:
-        (other_mount_point / "project").chmod(0o775)
+        (other_mount_point / project_name).chmod(0o775)
         cluster.run_local("pause", "meta-0")
         # The first call holds the directory's lock, so the others wait between their getattr and lookup.
         results = []
@@ -167,10 +173,11 @@ def test_refused_mkdir_keeps_the_entry_of_another_thread(start_cluster, monkeypa
             time.sleep(0.2)
         cluster.run_local("resume", "meta-0")
         if isinstance(results[1].exception(), IsADirectoryError):
-            pytest.skip("mkdir was scheduled before the create")
+            return False
         with open(results[1].result(), "wb") as file:
             assert isinstance(results[2].exception(), FileExistsError)
             assert os.readlink(f"/proc/self/fd/{file.fileno()}") == str(mount_point / path)
+    return True
 
 
 @pytest.mark.slow

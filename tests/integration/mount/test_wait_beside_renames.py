@@ -74,13 +74,18 @@ def test_wait_succeeds_while_entries_are_removed(start_cluster, tmp_path, has_ke
 
 
 def test_wait_without_a_key_keeps_the_directory_that_its_path_named(start_cluster, tmp_path):
-    cluster = start_cluster(storage_count=3)
-    cluster.run("resync", "pause")
     write_files(tmp_path / "source", 200)
+    assert any(check_wait_for_replaced_directory(start_cluster(storage_count=3), tmp_path, timeout)
+               for timeout in ("10s", "40s", "160s")), "each wait timed out before the directory was replaced"
+
+
+def check_wait_for_replaced_directory(cluster, tmp_path, timeout):
+    """Returns False if the wait timed out before the directory was replaced."""
+    cluster.run("resync", "pause")
     cluster.run("cp", "-r", tmp_path / "source", "ridge:/run")
     directory = cluster.mount() / "run"
     last_name = [path.name for path in directory.iterdir() if path.stat().st_size > 0][-1]
-    command = [*WITHOUT_CHANNEL, *make_command("resync", "wait", directory, "--timeout", "10s")]
+    command = [*WITHOUT_CHANNEL, *make_command("resync", "wait", directory, "--timeout", timeout)]
     with subprocess.Popen(command, env=make_environment(tmp_path / "absent.toml")) as process:
         links = Path(f"/proc/{process.pid}/fd")
         wait_until(lambda: process.poll() is not None or directory in map(Path.resolve, links.iterdir()),
@@ -90,6 +95,7 @@ def test_wait_without_a_key_keeps_the_directory_that_its_path_named(start_cluste
         cluster.run("mkdir", "ridge:/run")
         if process.poll() is not None:
             assert process.returncode == 1
-            pytest.skip("the wait timed out before the directory was replaced")
+            return False
         cluster.run("mirror", "resync", *directory.with_name("previous").glob("file-*"))
     assert process.returncode == 1
+    return True
