@@ -8,3 +8,4 @@ interrupts each thread that used it, without a signal. `io_getevents` is not res
 mount, a wait of 0.2 s after the close of a ring returned `EINTR` 10 times of 10, and never without the ring (Linux 7.3).
 
 **Fix.** The helpers in `kernel_reads.py` repeat a wait that returns `EINTR`. They still require the same result.
+A loop of the two tests' calls failed at the same assertion within 3 s before the fix, and passed 150 rounds after it.

@@ -170,7 +170,7 @@ class FinalChecker {
 
   Task<> check_some_folds() {
     if (!draw_boolean(0.1)) co_return;
-    co_await check_folds(client_);
+    co_await check_folds(client_, 3);
     co_await wait_for_convergence();
   }
 

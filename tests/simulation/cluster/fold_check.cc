@@ -7,10 +7,10 @@
 
 namespace ridge {
 
-Task<> check_folds(Client& client) {
+Task<> check_folds(Client& client, int file_count) {
   constexpr size_t kFileSize = 120'000;
   FileAdmin admin(client.get_shard_caller(), {});
-  for (int index = 0; index < 3; ++index) {
+  for (int index = 0; index < file_count; ++index) {
     const std::string name = fmt::format("folded-{}", index);
     // With immediate sync, the truncation makes no mirror stale.
     const Policy policy{2, draw_value<Geometry>({{2, 1}, {2, 1}, {3, 1}, {2, 2}}), SyncMode::kImmediate};

@@ -19,6 +19,7 @@
 #include "simulation/cluster/failover_check.h"
 #include "simulation/cluster/fairness_check.h"
 #include "simulation/cluster/final_checks.h"
+#include "simulation/cluster/fold_check.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/idle_client_check.h"
 #include "simulation/cluster/lifecycle_check.h"
@@ -32,6 +33,7 @@
 #include "simulation/cluster/repair_order_check.h"
 #include "simulation/cluster/rotating_disk_check.h"
 #include "simulation/cluster/silent_session_check.h"
+#include "simulation/cluster/stale_mirror_check.h"
 #include "simulation/cluster/trash_workload.h"
 #include "simulation/cluster/upgrade_check.h"
 #include "simulation/cluster/user_redundancy_check.h"
@@ -56,14 +58,22 @@ class FailureCollector final : public testing::EmptyTestEventListener {
   std::vector<std::string> messages;
 };
 
-Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool is_page_cache_only,
+// Returns null if `name` is not that of a workload that can run alone.
+std::unique_ptr<Workload> make_sole_workload(std::string_view name, SimulatedCluster& cluster,
+                                             const Scenario& scenario) {
+  if (name == "page-cache") return make_page_cache_workload(scenario);
+  if (name == "range-leases") return make_range_lease_workload(cluster, scenario);
+  return nullptr;
+}
+
+Task<> run_scenario(Simulator& simulator, std::string required_fault_name, std::string workload_name,
                     uint32_t shard_count, bool has_rotating_disks) {
   get_hooks().has_injected_fault = false;
   get_hooks().fastest_meta_clock = {};
   get_hooks().abandoned_inode_ids.clear();
   get_hooks().split_source_ids.clear();
   Scenario scenario = draw_scenario();
-  if (is_page_cache_only) {
+  if (!workload_name.empty()) {
     scenario.cluster.meta_count = 3;
     scenario.cluster.shard_count = 1;
     scenario.client_count = scenario.concurrent_fault_count = 3;
@@ -86,6 +96,9 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
   CO_ASSERT_ASSIGN(
       const auto client,
       co_await Client::connect({.connection = cluster.get_connection_options(), .unavailable_timeout = 0s}));
+  if (workload_name == "stale-mirror") co_return co_await check_stale_mirror(cluster, *client);
+  if (workload_name == "silent-open") co_return co_await check_silent_open(cluster, *client, scenario);
+  if (workload_name == "folds") co_return co_await check_folds(*client, 30);
   if (draw_boolean(0.1)) co_await check_damaged_saves(cluster, *client, scenario);
   if (draw_boolean(0.03)) co_await check_user_redundancy(cluster, *client);
   if (draw_boolean(0.1)) co_await check_earlier_contents(cluster, *client);
@@ -116,10 +129,11 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, bool 
     if (weight > 0) workloads.push_back(workload.get());
     weighted_workloads.insert(weighted_workloads.end(), weight, workload.get());
   }
-  const std::unique_ptr<Workload> page_cache = make_page_cache_workload(scenario);
-  if (is_page_cache_only) {
-    workloads = {&files, page_cache.get()};
-    weighted_workloads = {page_cache.get()};
+  const std::unique_ptr<Workload> sole_workload = make_sole_workload(workload_name, cluster, scenario);
+  if (!workload_name.empty()) {
+    CO_ASSERT_TRUE(sole_workload != nullptr) << "unknown workload: " << workload_name;
+    workloads = {&files, sole_workload.get()};
+    weighted_workloads = {sole_workload.get()};
   }
   for (Workload* workload : workloads) CO_ASSERT_OK(co_await workload->create_files(*client));
   BackupCheck backup(cluster, *client);
@@ -161,6 +175,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   uint64_t seed_count = 1;
   uint32_t shard_count = 0;
   std::string required_fault_name;
+  std::string workload_name;
   bool should_check_discovery = false;
   bool should_check_failover = false;
   bool should_check_fairness = false;
@@ -180,6 +195,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   parser.add_option("seed_count", seed_count);
   parser.add_option("--bug", ridge::get_hooks().planted_bug_name, "Plants this bug");
   parser.add_option("--fault", required_fault_name, "Makes about half of the faults this kind");
+  parser.add_option("--workload", workload_name, "Runs only this workload");
   parser.add_option("--shard-count", shard_count, "Replaces the scenario's shard count");
   parser.add_flag("--discovery", should_check_discovery, "Runs only the check of root group discovery");
   parser.add_flag("--failover", should_check_failover, "Runs only the check of stalls during a failure");
@@ -199,6 +215,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   parser.add_flag("--mounts", should_run_mounts,
                   "Runs only mounts on a model of the kernel, and their workloads");
   CLI11_PARSE(parser, argument_count, arguments);
+  if (is_page_cache_only) workload_name = "page-cache";
 
   testing::TestEventListeners& listeners = testing::UnitTest::GetInstance()->listeners();
   delete listeners.Release(listeners.default_result_printer());
@@ -213,7 +230,8 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
           if (should_check_failover) return ridge::check_failover(simulator);
           if (should_check_maintenance) return ridge::check_maintenance(simulator);
           if (should_run_mounts)
-            return ridge::run_mount_scenario(simulator, required_fault_name, should_check_fairness);
+            return ridge::run_mount_scenario(simulator, required_fault_name, workload_name,
+                                             should_check_fairness);
           if (should_check_fairness) return ridge::check_fairness(simulator);
           if (should_check_lifecycle) return ridge::check_lifecycle_rules(simulator);
           if (should_check_override) return ridge::check_override(simulator);
@@ -223,7 +241,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
           if (should_check_repair_order) return ridge::check_repair_order(simulator);
           if (should_check_rotating_disks) return ridge::check_rotating_disks(simulator);
           if (should_check_upgrade) return ridge::check_upgrade(simulator);
-          return ridge::run_scenario(simulator, required_fault_name, is_page_cache_only, shard_count,
+          return ridge::run_scenario(simulator, required_fault_name, workload_name, shard_count,
                                      seed % 8 == 5);
         },
         seed, std::chrono::minutes(20));

@@ -164,7 +164,8 @@ class Reader {
 
 class OpenContentsWorkload final : public MountWorkload {
  public:
-  explicit OpenContentsWorkload(const Scenario& scenario) : max_think_time_(scenario.max_think_time) {}
+  OpenContentsWorkload(const Scenario& scenario, std::string workload_name)
+      : max_think_time_(scenario.max_think_time), workload_name_(std::move(workload_name)) {}
 
   Task<Status> create_files(Client& client) override {
     RIDGE_CO_TRY(co_await create_directory(client, "links"));
@@ -183,6 +184,8 @@ class OpenContentsWorkload final : public MountWorkload {
     Result<File> file = co_await thread.open(contents->name, draw_value({O_RDONLY, O_RDONLY, O_RDWR}));
     if (!file) co_return record_outcome("mount: open", file.error());
     Reader reader(thread, mount, *contents, *file);
+    if (workload_name_ == "seeks") co_await race_with_seeks(reader, mount);
+    if (workload_name_ == "links") co_await race_with_links(thread, reader, contents, *file, mount);
     // A load from a cached page needs no request, so it continues while the mount is paused.
     const uint64_t polled_offset = reader.draw_offset();
     for (uint32_t count = draw_value({0, 0, 50}); count > 0 && !mount.is_stopping; --count) {
@@ -200,6 +203,7 @@ class OpenContentsWorkload final : public MountWorkload {
   }
 
  private:
+  static constexpr size_t kLinkCallKind = 6;
   static constexpr size_t kCallKindCount = 7;
 
   Task<Status> run_call(size_t kind, Thread& thread, Reader& reader, std::shared_ptr<SharedContents> contents,
@@ -217,6 +221,26 @@ class OpenContentsWorkload final : public MountWorkload {
                           : thread.link(contents->name, fmt::format("links/{}", name_count_++));
     RIDGE_CO_TRY(co_await call);
     co_return co_await reader.check_mapped_byte(reader.draw_offset());
+  }
+
+  // A mount that resumes answers a getattr from before a change, and then the seek from after that change.
+  Task<> race_with_seeks(Reader& reader, const MountState& mount) {
+    for (const bool is_seeking = draw_boolean(0.5); !mount.is_stopping;) {
+      co_await contents_changed_.wait_for(is_seeking ? Duration(10s) : 1ms);
+      auto call = is_seeking ? reader.check_seek() : reader.check_fstat();
+      record_outcome("mount: call on an open file", co_await call);
+    }
+  }
+
+  Task<> race_with_links(Thread& thread, Reader& reader, std::shared_ptr<SharedContents> contents,
+                         const File& file, const MountState& mount) {
+    // The bound keeps the file below the limit of its link count.
+    for (int count = 0; count < 100 && !mount.is_stopping; ++count) {
+      record_outcome("mount: call on an open file",
+                     co_await run_call(kLinkCallKind, thread, reader, contents, file));
+      co_await sleep_for(get_random_duration(0s, max_think_time_));
+    }
+    while (!mount.is_stopping) co_await sleep_for(max_think_time_);
   }
 
   Task<Status> replace_file(Client& client) {
@@ -242,6 +266,7 @@ class OpenContentsWorkload final : public MountWorkload {
   }
 
   Duration max_think_time_;
+  std::string workload_name_;
   std::shared_ptr<SharedContents> contents_;
   uint64_t name_count_ = 0;
   Condition contents_changed_;
@@ -249,8 +274,9 @@ class OpenContentsWorkload final : public MountWorkload {
 
 }  // namespace
 
-std::unique_ptr<MountWorkload> make_mount_contents_workload(const Scenario& scenario) {
-  return std::make_unique<OpenContentsWorkload>(scenario);
+std::unique_ptr<MountWorkload> make_mount_contents_workload(const Scenario& scenario,
+                                                            std::string workload_name) {
+  return std::make_unique<OpenContentsWorkload>(scenario, std::move(workload_name));
 }
 
 }  // namespace ridge

@@ -166,7 +166,8 @@ bool is_possible_result(const Tree& tree, size_t first_index, const TreePath& pa
 
 class PathWorkload final : public MountWorkload {
  public:
-  explicit PathWorkload(const Scenario& scenario) : max_think_time_(scenario.max_think_time) {}
+  PathWorkload(const Scenario& scenario, bool is_for_old_paths)
+      : max_think_time_(scenario.max_think_time), is_for_old_paths_(is_for_old_paths) {}
 
   Task<Status> create_files(Client& client) override {
     for (std::shared_ptr<Tree>& tree : trees_) {
@@ -193,8 +194,9 @@ class PathWorkload final : public MountWorkload {
     const uint64_t finished_count = counts.finished_count;
     ++counts.started_count;
     const absl::Cleanup finish_call = [&counts] { ++counts.finished_count; };
-    if (tree->history.may_change() && draw_boolean(0.15)) {
-      const TreeChange change = draw_change(*tree, draw_boolean(0.6));
+    if (tree->history.may_change() && draw_boolean(is_for_old_paths_ ? 0.5 : 0.15)) {
+      const TreeChange change = is_for_old_paths_ ? draw_change(*tree, false, {kRename, kRename, kMkdir})
+                                                  : draw_change(*tree, draw_boolean(0.6));
       co_await change_tree(tree, change, std::bind_front(change_through_mount, std::ref(thread)));
       if (change.kind == kCreate) co_await rename_new_file(thread, tree, change.path);
     } else {
@@ -268,6 +270,7 @@ class PathWorkload final : public MountWorkload {
   }
 
   Duration max_think_time_;
+  bool is_for_old_paths_;
   std::array<std::shared_ptr<Tree>, 2> trees_;
   uint64_t tree_count_ = 0;
   uint64_t result_count_ = 0;
@@ -277,8 +280,8 @@ class PathWorkload final : public MountWorkload {
 
 }  // namespace
 
-std::unique_ptr<MountWorkload> make_mount_path_workload(const Scenario& scenario) {
-  return std::make_unique<PathWorkload>(scenario);
+std::unique_ptr<MountWorkload> make_mount_path_workload(const Scenario& scenario, bool is_for_old_paths) {
+  return std::make_unique<PathWorkload>(scenario, is_for_old_paths);
 }
 
 }  // namespace ridge

@@ -232,13 +232,17 @@ bool is_outage(const Error& error) {
   return get_error_number(error.code) == EIO || error.code == ErrorCode::kNoSpace;
 }
 
-Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name, bool is_rate_limited) {
+Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name, std::string workload_name,
+                          bool is_rate_limited) {
   if (is_rate_limited && draw_boolean(0.3)) co_return co_await check_recall_from_capped_mount(simulator);
   get_hooks().has_injected_fault = false;
   get_hooks().fastest_meta_clock = {};
-  const bool is_for_leases = draw_boolean(0.25);
-  const bool is_for_owners = !is_for_leases && draw_boolean(0.15);
+  const bool is_for_leases = workload_name.empty() && draw_boolean(0.25);
+  const bool is_for_owners =
+      workload_name.empty() ? !is_for_leases && draw_boolean(0.15) : workload_name == "owners";
   Scenario scenario = draw_mount_scenario(is_for_leases);
+  if (!workload_name.empty()) scenario.concurrent_fault_count = 0;
+  if (workload_name == "seeks") scenario.duration = 4 * kMaxStopTime;
   if (is_for_owners && draw_boolean(0.3)) {
     scenario.duration = 3 * kOwnerWatchLifetime;
     scenario.max_think_time = 1s;
@@ -248,9 +252,9 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name,
   CO_ASSERT_OK(co_await cluster.start());
   CO_ASSERT_ASSIGN(const auto client,
                    co_await Client::connect({.connection = cluster.get_connection_options()}));
-  const std::array all_workloads = {make_mount_path_workload(scenario),
+  const std::array all_workloads = {make_mount_path_workload(scenario, workload_name == "old-paths"),
                                     make_mount_rename_workload(scenario, is_for_leases),
-                                    make_mount_contents_workload(scenario),
+                                    make_mount_contents_workload(scenario, workload_name),
                                     make_mount_mode_workload(scenario),
                                     make_mount_lease_workload(),
                                     make_mount_owner_workload(scenario)};
@@ -259,6 +263,12 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name,
   std::vector<MountWorkload*> workloads;
   std::vector<size_t> indexes = is_for_leases ? draw_element(lease_index_sets) : draw_element(index_sets);
   if (is_for_owners) indexes = {5};
+  if (!workload_name.empty()) {
+    const std::map<std::string, size_t> named_indexes = {
+        {"old-paths", 0}, {"seeks", 2}, {"links", 2}, {"modes", 3}, {"owners", 5}};
+    CO_ASSERT_TRUE(named_indexes.contains(workload_name)) << "unknown workload: " << workload_name;
+    indexes = {named_indexes.at(workload_name)};
+  }
   for (const size_t index : indexes) {
     workloads.push_back(all_workloads.at(index).get());
     CO_ASSERT_OK(co_await workloads.back()->create_files(*client));
@@ -278,7 +288,8 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name,
                                        simulator.get_host(fmt::format("kernel-{}", index)), workloads,
                                        is_for_leases || draw_boolean(0.3));
     clients.add_client(name, [&cluster, &mount, &workloads] { return run_mount(cluster, mount, workloads); });
-    if (draw_boolean(scenario.duration > kMaxStopTime ? 0.6 : 0.15))
+    if (workload_name.empty() ? draw_boolean(scenario.duration > kMaxStopTime ? 0.6 : 0.15)
+                              : workload_name == "seeks")
       tasks.spawn(stop_mount_repeatedly(mount, scenario.duration / 2));
   }
   if (is_for_owners && scenario.concurrent_fault_count == 0 && draw_boolean(0.7))

@@ -26,8 +26,9 @@ class MountWorkload : public Workload {
   Task<> check_files(Client& /*client*/, const std::set<InodeId>& /*lost_inode_ids*/) final { co_return; }
 };
 
-// Walks paths while other mounts and clients rename, replace, remove and chmod their directories.
-std::unique_ptr<MountWorkload> make_mount_path_workload(const Scenario& scenario);
+// Walks paths while other mounts and clients rename, replace, remove and chmod their directories. With
+// `is_for_old_paths` the mounts mostly rename through paths that have just ceased to exist.
+std::unique_ptr<MountWorkload> make_mount_path_workload(const Scenario& scenario, bool is_for_old_paths);
 // Checks permissions while clients change the mode.
 std::unique_ptr<MountWorkload> make_mount_mode_workload(const Scenario& scenario);
 // Changes the mode of open directories and a FIFO as their owner, while mounts and clients change that owner.
@@ -36,13 +37,17 @@ std::unique_ptr<MountWorkload> make_mount_owner_workload(const Scenario& scenari
 std::unique_ptr<MountWorkload> make_mount_rename_workload(const Scenario& scenario, bool is_for_leases);
 // Polls the names and attributes in a directory that changes only once, so that the kernels cache them.
 std::unique_ptr<MountWorkload> make_mount_lease_workload();
-// Reads the sizes, bytes and mapped pages of open files that other mounts and clients change.
-std::unique_ptr<MountWorkload> make_mount_contents_workload(const Scenario& scenario);
+// Reads the sizes, bytes and mapped pages of open files that other mounts and clients change. With
+// the `workload_name` "seeks" or "links", the mounts mostly make that call.
+std::unique_ptr<MountWorkload> make_mount_contents_workload(const Scenario& scenario,
+                                                            std::string workload_name);
 
 // True for an error after which a change may or may not take effect.
 bool is_outage(const Error& error);
 
-// Starts its own cluster, and runs those workloads under faults. The name is that of FaultInjector.
-Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name, bool is_rate_limited);
+// Starts its own cluster, and runs those workloads under faults. `required_fault_name` is that of
+// FaultInjector. `workload_name` is empty, or selects one workload and leaves out the injector's faults.
+Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name, std::string workload_name,
+                          bool is_rate_limited);
 
 }  // namespace ridge
