@@ -45,7 +45,7 @@ Status FileWriter::check_undone_ranges(const Caller& caller, SyncCall call) cons
     const auto entry = unsynced_ranges_.find(writer_id);
     if (entry == unsynced_ranges_.end() || entry->second.get_undone_ranges().empty()) continue;
     RangeList ranges = entry->second.get_undone_ranges();
-    if (call.kind == SyncKind::kUnlock) ranges = intersect_ranges(ranges, unchecked_ranges_.get_ranges());
+    if (call.kind == SyncKind::kImplicit) ranges = intersect_ranges(ranges, unchecked_ranges_.get_ranges());
     if (ranges.empty()) continue;
     return make_error(
         ErrorCode::kDataUnavailable,
@@ -82,12 +82,12 @@ std::optional<SaveCheck> FileWriter::plan_save_check(const Caller& caller, SyncC
     if (entry == unsynced_ranges_.end()) continue;
     const UnsyncedRanges& ranges = entry->second;
     check.intact_ranges = unite_ranges(check.intact_ranges, ranges.get_ranges());
-    if (call.kind != SyncKind::kUnlock) store_time = std::min(store_time, ranges.get_first_store_time());
+    if (call.kind != SyncKind::kImplicit) store_time = std::min(store_time, ranges.get_first_store_time());
   }
   // With delayed sync, only the caller's own bytes can fail the call.
   if (!is_immediate && check.intact_ranges.empty()) return std::nullopt;
   if (store_time == TimePoint::max() || is_store_recent(store_time, call.start_time)) return std::nullopt;
-  if (call.kind != SyncKind::kUnlock) check.ranges = unite_ranges(check.ranges, check.intact_ranges);
+  if (call.kind != SyncKind::kImplicit) check.ranges = unite_ranges(check.ranges, check.intact_ranges);
   check.lost_base_generation = get_lost_base_generation(written_generation_, unchecked_ranges_);
   return check;
 }

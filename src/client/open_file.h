@@ -38,7 +38,7 @@ Status check_append_size(uint64_t size);
 enum class SyncKind : uint8_t {
   kSync,   // Also covers the handle's writes since its last successful kSync.
   kClose,  // The same, but it leaves them to the next too: it may be for a child's copy of the descriptor.
-  kUnlock,
+  kImplicit,  // An unlock, or a save that the mount begins. It leaves those writes to the next kSync.
 };
 
 struct SyncCall {
@@ -119,7 +119,7 @@ class OpenFile {
   // mirrors and parity. It sends nothing if nothing was written.
   Task<Status> sync(SyncCall call = {});
   // The same for a result that may not reach the application: a failed save still needs a report or a flag.
-  Task<Status> sync_without_report(SyncCall call = {SyncKind::kUnlock});
+  Task<Status> sync_without_report(SyncCall call = {SyncKind::kImplicit});
   // Returns the last failed save since the open, which then counts as reported.
   Status report_failure();
   // Waits until the buffered writes are committed or discarded.

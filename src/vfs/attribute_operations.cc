@@ -255,6 +255,8 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
   if ((change.modification_time || change.mode || change.group_id) && !change.size)
     co_await context.page_cache.write_back_pages(inode_id);
   const auto tracking = context.page_cache.track_locked_request(inode_id);
+  co_await request.begin_file_change(inode_id);
+  RIDGE_CO_TRY(request.check_not_abandoned());
   ForcedSizeTracker::Scope scope(context.page_cache.get_forced_sizes(), inode_id);
   const OwnerWatcher::Setattr setattr{request.get_node_id(), request.get_thread_id(),
                                       request.get_directory_record_count(),

@@ -1,5 +1,6 @@
 #include <linux/falloc.h>
 
+#include "base/simulation_hooks.h"
 #include "vfs/mount_path.h"
 #include "vfs/operations.h"
 
@@ -68,7 +69,8 @@ Task<Status> handle_read(Request& request, FileInfo info, uint64_t offset, size_
     RIDGE_CO_TRY(co_await caller.check_fences(request.get_user_id()));
   if (offset == 0) context.file_read_times.insert(request.get_thread_id(), get_time());
   if (const auto& mapped_ids = context.page_cache.get_mapped_inode_ids();
-      info.lock_owner_id != 0 && !mapped_ids.empty() && request.ignore_interrupts()) {
+      info.lock_owner_id != 0 && !mapped_ids.empty()) {
+    request.ignore_interrupts();
     if (!data.empty()) {
       auto fill = context.inspector.fill_mapped_buffer(
           {request.get_thread_id(), handle->leased_inode_id, offset, data.size()}, data,
@@ -148,23 +150,49 @@ Task<Status> buffer_bytes(const Request& request, FileHandle& handle, WriteKind 
       std::bind_front(fetch_size, std::ref(request.get_client()), handle.file.get_inode_id()));
 }
 
-Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, WriteKind kind, uint64_t offset,
+// Returns the save that must precede the reply to a change of `byte_count` bytes. The kernel sends no fsync on a
+// file with direct I/O. A program that ignores the result of close(2) gets EDQUOT and ENOSPC only from here.
+std::optional<SyncKind> choose_save(const FileHandle& handle, bool is_synchronous, uint64_t byte_count) {
+  if (is_synchronous) return SyncKind::kSync;
+  return handle.file.is_save_likely_to_fail(byte_count) ? std::optional(SyncKind::kImplicit) : std::nullopt;
+}
+
+// Other clients' changes recall no append without a lease. Its late save could follow a truncation and a chmod.
+bool may_disclose_append(const OpenFile& file) {
+  return file.has_unleased_changes() &&
+         may_add_readers(get_permissions(file.get_cached_attributes()), {.mode = S_IRGRP | S_IROTH});
+}
+
+Task<Status> flush_file(OpenFile& file) {
+  co_await file.flush();
+  co_return {};
+}
+
+Task<Status> write_bytes(Request& request, FileHandle& handle, FileInfo info, WriteKind kind, uint64_t offset,
                          Bytes data) {
   MountContext& context = request.get_context();
   const InodeId inode_id = handle.leased_inode_id;
   const ByteRange range{offset, offset + data.size()};
+  // The kernel sets O_DSYNC also for RWF_DSYNC and `-o sync`.
+  const bool is_synchronous = (info.flags & O_DSYNC) != 0;
+  // HDF5 reads the size before it takes its flock, and initializes the file again if that size was zero.
+  const bool is_initialization = handle.file.get_cached_attributes().size == 0 &&
+                                 context.locks.has_exclusive_flock(inode_id, info.handle_id);
   // The call may end early, so each of its parts must be durable.
-  if (kind == WriteKind::kContinuedAppend && (flags & O_DSYNC) != 0) kind = WriteKind::kAppend;
+  if (kind == WriteKind::kContinuedAppend && (is_synchronous || is_initialization)) kind = WriteKind::kAppend;
   const bool is_continued = kind == WriteKind::kContinuedAppend;
   auto change = request.run_until_abandoned(buffer_bytes(request, handle, kind, offset, data));
   const uint64_t old_size = handle.file.get_cached_attributes().size;
   const ByteRange changed_range = is_append(kind) ? ByteRange{old_size, old_size + data.size()} : range;
   RIDGE_CO_TRY(
       co_await context.page_cache.run_extensible_write(inode_id, changed_range, old_size, std::move(change)));
-  // The kernel sends no fsync on a file with direct I/O. It sets O_DSYNC, also for RWF_DSYNC and `-o sync`.
-  // A program that ignores the result of close(2) gets EDQUOT and ENOSPC only from here.
-  if ((flags & O_DSYNC) != 0 || (!is_continued && handle.file.is_save_likely_to_fail(range.size())))
-    RIDGE_CO_TRY(co_await request.run_until_abandoned(handle.file.sync()));
+  std::optional<SyncKind> save = is_continued ? std::nullopt : choose_save(handle, is_synchronous, range.size());
+  if (!save && is_initialization) save = SyncKind::kImplicit;
+  if (save) {
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(handle.file.sync({*save})));
+  } else if (kind == WriteKind::kAppend && may_disclose_append(handle.file)) {
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(flush_file(handle.file)));
+  }
   // A refresh may have finished between the kernel's choice of `offset` and the append.
   const bool is_offset_old =
       kind == WriteKind::kAppend && handle.file.get_cached_attributes().size != range.end;
@@ -176,11 +204,11 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, int flags, WriteK
 
 // A write at the end of the file needs no flags. One over other bytes is refused without them: a repeated
 // append then starts at the new size, and a repeated overwrite at no possible size.
-Task<Status> write_at_possible_size(Request& request, FileHandle& handle, int flags, DirectTransfer transfer,
+Task<Status> write_at_possible_size(Request& request, FileHandle& handle, FileInfo info, DirectTransfer transfer,
                                     Bytes data) {
   MountContext& context = request.get_context();
   const uint64_t offset = transfer.offset;
-  const auto write = [&](WriteKind kind) { return write_bytes(request, handle, flags, kind, offset, data); };
+  const auto write = [&](WriteKind kind) { return write_bytes(request, handle, info, kind, offset, data); };
   const auto is_not_at_end = [&](const Status& status) {
     return status.has_error_code(ErrorCode::kInterrupted) && !request.is_abandoned();
   };
@@ -242,7 +270,7 @@ Task<WriteKind> classify_write(MountContext& context, FileHandle& handle, Direct
   const bool is_at_possible_size =
       context.page_cache.record_write_request(transfer.inode_id,
                                               {transfer.offset, transfer.offset + transfer.size}) ||
-      context.abandoned_node_ids.contains(to_integer(transfer.inode_id));
+      context.abandoned_file_changes.has_request(to_integer(transfer.inode_id));
   if ((open_flags & O_APPEND) == 0)
     co_return is_at_possible_size ? WriteKind::kAtPossibleSize : WriteKind::kAtOffset;
   const auto next_write =
@@ -275,6 +303,7 @@ Task<Status> handle_write(Request& request, FileInfo info, uint64_t offset, Byte
   TaskGroup inspection;
   inspection.spawn(
       store_result(classify_write(request.get_context(), *handle, transfer, data, info.flags), kind));
+  inspection.spawn(request.begin_file_change(transfer.inode_id));
   const Semaphore::Permit permit = co_await handle->write_mutex.acquire();
   const bool had_failed_write = std::exchange(handle->has_failed_write, true);
   co_await inspection.join();
@@ -284,13 +313,9 @@ Task<Status> handle_write(Request& request, FileInfo info, uint64_t offset, Byte
     if (offset + size > kMaxBatchedFileSize && handle->save_batcher != nullptr)
       std::exchange(handle->save_batcher, nullptr)->remove_thread(request.get_thread_id());
     request.count_written_bytes(size);
-    // HDF5 reads the size before it takes its flock, and initializes the file again if that size was zero.
-    if (handle->file.get_cached_attributes().size == 0 &&
-        request.get_context().locks.has_exclusive_flock(handle->file.get_inode_id(), info.handle_id))
-      info.flags |= O_DSYNC;
     auto write = kind == WriteKind::kAtPossibleSize
-                     ? write_at_possible_size(request, *handle, info.flags, transfer, std::move(data))
-                     : write_bytes(request, *handle, info.flags, *kind, offset, std::move(data));
+                     ? write_at_possible_size(request, *handle, info, transfer, std::move(data))
+                     : write_bytes(request, *handle, info, *kind, offset, std::move(data));
     status = co_await report_save(request, *handle, std::move(write));
   }
   if (!status) {
@@ -326,6 +351,7 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
   const InodeRefresher::ResizeScope scope(request.get_context().refresher,
                                           destination_handle->file.get_inode_id());
   request.get_context().refresher.record_resize(destination_handle->file.get_inode_id());
+  co_await request.begin_file_change(destination_handle->leased_inode_id);
   RIDGE_CO_TRY(co_await prepare_change(request, destination_handle->file));
   size = std::min(size, kMaxCopySize);
   RIDGE_CO_TRY(co_await get_range_leases(request).wait_for_other_writes(
@@ -357,8 +383,8 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
             destination_handle->leased_inode_id, destination_handle->file, destination_offset, data)));
     RIDGE_CO_TRY(co_await report_save(request, *destination_handle, std::move(change)));
   }
-  if (destination_handle->is_synchronous || destination_handle->file.is_save_likely_to_fail(data.size())) {
-    auto save = request.run_until_abandoned(destination_handle->file.sync());
+  if (const auto kind = choose_save(*destination_handle, destination_handle->is_synchronous, data.size())) {
+    auto save = request.run_until_abandoned(destination_handle->file.sync({*kind}));
     RIDGE_CO_TRY(co_await report_save(request, *destination_handle, std::move(save)));
   }
   co_await prepare_write_reply(request, *destination_handle, destination_offset + data.size());
@@ -380,9 +406,12 @@ Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
   const auto handle = get_handle(request, handle_id);
   const auto tracking = request.get_context().page_cache.track_locked_request(handle->leased_inode_id);
   if (handle->save_batcher != nullptr) co_await save_in_batch(request, *handle);
-  const Status status =
-      co_await report_save(request, *handle, request.run_until_abandoned(handle->file.sync(sync_call)));
-  if (!status && !request.is_abandoned()) handle->file.accept_discarded_stores();
+  Status status = co_await handle->file.sync_without_report(sync_call);
+  if (status) co_return {};
+  // The handler can be cancelled until the caller gets the error.
+  co_await request.get_context().page_cache.wait_for_discarded_pages(handle->leased_inode_id);
+  std::ignore = handle->file.report_failure();
+  handle->file.accept_discarded_stores();
   co_return status;
 }
 
@@ -393,6 +422,16 @@ Task<Status> save_on_close(OpenFile& file, SyncCall call) {
   co_return co_await file.sync_without_report(call);
 }
 
+Task<Status> save_descriptor(Request& request, FileHandle& handle, SyncCall call) {
+  // A refresh keeps the mount busy, which would fail an unmount after the close.
+  co_await handle.initial_refresh.join();
+  if (handle.save_batcher != nullptr) co_await save_in_batch(request, handle);
+  // The kernel has just written the dirty pages back, through a writable handle.
+  if (!handle.file.is_writable() && !request.get_context().page_cache.has_written_pages(handle.leased_inode_id))
+    co_return {};
+  co_return co_await report_save(request, handle, save_on_close(handle.file, call));
+}
+
 // Each close of a descriptor waits for this request, but only close(2) gets its result.
 Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_id) {
   if (handle_id == kNoHandleId) co_return {};
@@ -401,28 +440,29 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
   record_handle_use(request.get_context(), *handle, handle_id);
   request.get_context().page_cache.get_forced_sizes().record_thread_request(handle->leased_inode_id,
                                                                             request.get_thread_id());
-  // A refresh keeps the mount busy, which would fail an unmount after the close.
-  co_await handle->initial_refresh.join();
-  if (handle->save_batcher != nullptr) co_await save_in_batch(request, *handle);
-  Status sync_status;
-  // The kernel has just written the dirty pages back, through a writable handle.
-  if (handle->file.is_writable() ||
-      request.get_context().page_cache.has_written_pages(handle->leased_inode_id))
-    sync_status = co_await report_save(request, *handle, save_on_close(handle->file, sync_call));
-  request.mark_as_lock_change(/*is_lock_wait=*/false);
-  const Status unlock_status = co_await release_posix_locks(request.get_context(), *handle, owner_id);
-  if (request.get_context().locks.has_other_holder(handle->file.get_inode_id(), handle_id, owner_id))
-    co_await announce_close(request, *handle);
-  co_return sync_status ? unlock_status : sync_status;
+  co_return co_await close_descriptor(request, *handle, handle_id, owner_id,
+                                      save_descriptor(request, *handle, sync_call));
+}
+
+// The source of a copy is the request's node, and its destination the changed file.
+Task<> unregister_after_handlers(MountContext& context, NodeId node_id, uint64_t handle_id) {
+  if (!RIDGE_IS_BUG_PLANTED("release-overtakes-handler")) {
+    co_await context.abandoned_requests.wait_for_requests(node_id);
+    co_await context.abandoned_file_changes.wait_for_requests(node_id);
+  }
+  unregister_file(context, handle_id);
 }
 
 // Follows the last close(2) or munmap(2), which does not wait for it.
 Task<Status> handle_release(Request& request, uint64_t handle_id) {
   if (handle_id == kNoHandleId) co_return {};
-  const auto handle = unregister_file(request.get_context(), handle_id);
+  const auto handle = get_handle(request, handle_id);
+  TaskGroup removal;
+  removal.spawn(unregister_after_handlers(request.get_context(), request.get_node_id(), handle_id));
   request.reply(&KernelChannel::send_status, 0);
   handle->file.stop_reporting();
   co_await release_handle_locks(request.get_context(), *handle, handle_id);
+  co_await removal.join();
   co_return co_await handle->file.close();
 }
 
@@ -434,6 +474,7 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
   const auto handle = get_handle(request, handle_id);
   const auto tracking = request.get_context().page_cache.track_locked_request(handle->leased_inode_id);
   const Credentials credentials = request.get_credentials();
+  co_await request.begin_file_change(handle->leased_inode_id);
   if ((mode & FALLOC_FL_PUNCH_HOLE) == 0)
     RIDGE_CO_TRY(co_await request.run_until_abandoned(handle->file.check_space(range)));
   const InodeRefresher::ResizeScope scope(request.get_context().refresher, handle->file.get_inode_id());
@@ -444,12 +485,13 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
         handle->leased_inode_id, range, request.run_until_abandoned(handle->file.punch_hole(range))));
   }
   if ((mode & FALLOC_FL_KEEP_SIZE) != 0) co_return {};
+  RIDGE_CO_TRY(request.check_not_abandoned());
   RIDGE_CO_TRY(co_await request.get_client().set_attributes(
       credentials, handle->file.get_inode_id(),
       {.size = range.end, .is_open_for_writing = true, .is_extension_only = true}));
   // Without the caller's lock of the inode, a later truncation could precede the new size.
-  if (request.ignore_interrupts())
-    co_await request.get_context().page_cache.prepare_fallocate_reply(handle->leased_inode_id, range.end);
+  if (!request.ignore_interrupts()) co_return {};
+  co_await request.get_context().page_cache.prepare_fallocate_reply(handle->leased_inode_id, range.end);
   request.get_context().page_cache.record_minimum_size(handle->leased_inode_id, range.end);
   co_return {};
 }
@@ -495,7 +537,9 @@ void Dispatcher::start_write(const KernelRequest& request, const FileInfo& info,
                              Bytes data) {
   // A delay between the parts of one append would divide it.
   const bool is_continuation = context_.files.get(info.handle_id)->file.is_append_incomplete();
-  start_request(request, is_continuation ? LimitClass::kExempt : LimitClass::kTransfer, handle_write, info,
+  KernelRequest header = request;
+  header.writer_id = info.lock_owner_id;
+  start_request(header, is_continuation ? LimitClass::kExempt : LimitClass::kTransfer, handle_write, info,
                 offset, std::move(data));
 }
 

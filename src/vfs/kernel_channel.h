@@ -30,6 +30,7 @@ struct KernelRequest {
   uint32_t user_id = 0;
   uint32_t group_id = 0;
   uint32_t umask = 0;  // Only in a request that creates an inode.
+  uint64_t writer_id = 0;  // The lock owner of a write.
 };
 
 // An open file description, in a request or in the reply to its open.

@@ -11,21 +11,22 @@ namespace {
 constexpr Duration kReleaseDelay = 50ms;
 constexpr Duration kLockCheckTimeout = 2s;
 
-// The next owner must read what this one wrote, and no change of a killed process may follow that owner's.
-Task<Status> finish_guarded_changes(MountContext& context, OpenFile& file) {
-  for (const auto changes = context.abandoned_changes; const auto& finished : changes)
-    co_await finished->wait();
-  co_await save_all_changes(context);
-  co_return co_await file.sync_without_report();
+Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id) {
+  while (context.unlocking_inode_ids.contains(inode_id)) co_await context.unlock_finished.wait();
 }
 
-// The lock is released even if the save fails.
-Task<Status> save_and_unlock(MountContext& context, OpenFile& file, FileLock lock) {
-  const bool is_held = context.locks.get_held_mode(file.get_inode_id(), lock) != LockMode::kUnlocked;
-  auto save = is_held ? finish_guarded_changes(context, file) : file.sync_without_report();
-  const Status save_status = co_await save;
-  RIDGE_CO_TRY(co_await context.locks.unlock_range(file.get_inode_id(), lock));
-  co_return save_status;
+// The next owner must read what this one wrote, and no change of a killed process may follow that owner's.
+Task<> finish_guarded_changes(MountContext& context) {
+  co_await context.unfinished_changes.wait_for_requests();
+  co_await save_all_changes(context);
+}
+
+// Each way of giving up a lock runs its `release` through this function. It runs even if the save fails.
+Task<Status> save_and_release(MountContext& context, OpenFile& file, Task<Status> release,
+                              Status& save_status) {
+  co_await finish_guarded_changes(context);
+  save_status = co_await file.sync_without_report();
+  co_return co_await release;
 }
 
 Task<> unlock_in_background(LockTable& locks, InodeId inode_id, FileLock lock) {
@@ -39,7 +40,7 @@ Task<Status> report_save_failure(const Request& request, OpenFile& file, Status 
   co_return status;
 }
 
-Task<Status> prepare_lock(Request& request, OpenFile& file, FileLock lock) {
+Task<> prepare_lock(Request& request, OpenFile& file) {
   MountContext& context = request.get_context();
   const InodeId inode_id = co_await context.client.finish_create(file.get_inode_id());
   co_await wait_for_lock_releases(context, inode_id);
@@ -47,13 +48,39 @@ Task<Status> prepare_lock(Request& request, OpenFile& file, FileLock lock) {
   if (!context.client.get_shard_caller().get_lock_fences().has_fences())
     co_await with_timeout(kLockCheckTimeout, context.client.flush_all_files());
   // The kernel can reuse the owner id of a killed process, whose late unlock would release this lock.
-  while (context.abandoned_node_ids.contains(request.get_node_id()) && !request.is_abandoned())
-    co_await context.unlock_finished.wait();
-  if (lock.mode != LockMode::kShared || context.locks.get_held_mode(inode_id, lock) != LockMode::kExclusive)
-    co_return {};
-  // A downgrade admits readers. It cannot be undone, so only a fatal signal ends it.
-  request.mark_as_lock_change(/*is_lock_wait=*/false);
-  co_return co_await report_save_failure(request, file, co_await finish_guarded_changes(context, file));
+  if (!request.is_abandoned()) co_await context.abandoned_requests.wait_for_requests(request.get_node_id());
+}
+
+// A downgrade admits readers, and a refused upgrade of a flock drops the shared lock.
+Task<Status> try_lock(Request& request, OpenFile& file, uint64_t handle_id, FileLock lock) {
+  MountContext& context = request.get_context();
+  const LockMode held_mode = context.locks.get_held_mode(file.get_inode_id(), lock);
+  auto attempt = context.locks.try_lock(file.get_inode_id(), handle_id, lock, request.get_user_id(),
+                                        [&request] { return request.is_abandoned(); });
+  const bool is_downgrade = held_mode == LockMode::kExclusive && lock.mode == LockMode::kShared;
+  const bool is_flock_upgrade =
+      lock.kind == LockKind::kFlock && held_mode == LockMode::kShared && lock.mode == LockMode::kExclusive;
+  if (!is_downgrade && !is_flock_upgrade) co_return co_await attempt;
+  // It cannot be undone, so only a fatal signal ends it.
+  if (is_downgrade) request.mark_as_lock_change(/*is_lock_wait=*/false);
+  Status save_status;
+  const Status status = co_await save_and_release(context, file, std::move(attempt), save_status);
+  // An error of an upgrade would mean that the owner has no exclusive lock, so a later call reports the save.
+  if (!is_downgrade) co_return status;
+  co_return co_await report_save_failure(request, file, status ? save_status : status);
+}
+
+Task<Status> handle_unlock(Request& request, OpenFile& file, FileLock lock) {
+  MountContext& context = request.get_context();
+  auto unlock = context.locks.unlock_range(file.get_inode_id(), lock);
+  Status save_status;
+  if (context.locks.get_held_mode(file.get_inode_id(), lock) == LockMode::kUnlocked) {
+    save_status = co_await file.sync_without_report();
+  } else {
+    unlock = save_and_release(context, file, std::move(unlock), save_status);
+  }
+  const Status status = co_await unlock;
+  co_return co_await report_save_failure(request, file, status ? save_status : status);
 }
 
 Task<> end_close_announcement(MountContext& context, InodeId inode_id, pid_t thread_id) {
@@ -66,20 +93,55 @@ Task<> end_close_announcement(MountContext& context, InodeId inode_id, pid_t thr
     co_await context.client.get_namespace().announce_close(inode_id, /*is_finished=*/true);
 }
 
-Task<Status> store_conflict(NamespaceClient& names, InodeId inode_id, FileLock lock,
-                            std::optional<FileLock>& conflict) {
-  RIDGE_CO_ASSIGN(conflict, co_await names.test_lock(make_lock_credentials(), inode_id, lock));
-  co_return {};
+// From send() until the RELEASE that may follow its destruction is handled, conflicting lock requests on all
+// clients wait, for at most AnnounceCloseRequest::kMaxDuration after each send().
+class CloseAnnouncement {
+ public:
+  CloseAnnouncement(Request& request, InodeId inode_id) : request_(request), inode_id_(inode_id) {}
+  CloseAnnouncement(const CloseAnnouncement&) = delete;
+  ~CloseAnnouncement() {
+    MountContext& context = request_.get_context();
+    if (send_time_)
+      context.background_tasks.spawn(end_close_announcement(context, inode_id_, request_.get_thread_id()));
+  }
+
+  // It sends nothing if the last announcement is recent.
+  Task<> send() {
+    if (send_time_ && get_time() - *send_time_ < AnnounceCloseRequest::kMaxDuration / 4) co_return;
+    if (!std::exchange(send_time_, get_time())) request_.get_context().closing_inode_ids.insert(inode_id_);
+    co_await request_.get_namespace().announce_close(inode_id_, /*is_finished=*/false);
+  }
+  Task<> send_after_kill() {
+    co_await request_.wait_until_abandoned();
+    co_await send();
+  }
+
+ private:
+  Request& request_;
+  const InodeId inode_id_;
+  std::optional<TimePoint> send_time_;
+};
+
+// Linux interrupts no asynchronous write, and ends a process without waiting for those of io_uring.
+Task<> wait_for_owner_writes(MountContext& context, uint64_t owner_id) {
+  const RequestSet::Membership change = context.unfinished_changes.add_request();
+  co_await context.running_writes.wait_for_requests(owner_id);
+}
+
+// For a close(2) that may be the last of a description with locks. It does not wait for the RELEASE, so that
+// must find nothing to save.
+Task<> prepare_lock_release(MountContext& context, FileHandle& handle) {
+  co_await finish_guarded_changes(context);
+  const auto status =
+      co_await with_timeout(kLockCheckTimeout, context.client.get_shard_caller().check_fences());
+  handle.may_have_lost_lock = status && status->has_error_code(ErrorCode::kIo);
 }
 
 // Programs infer from a shared lock that its holder is alive: SQLite and LMDB then skip their recovery. A
 // killed mount's locks last until its session expires, so this can take that long.
 Task<Result<std::optional<FileLock>>> find_conflict(Request& request, InodeId inode_id, FileLock lock) {
   request.mark_as_repeatable();
-  std::optional<FileLock> conflict;
-  RIDGE_CO_TRY(co_await request.run_until_abandoned(
-      store_conflict(request.get_namespace(), inode_id, lock, conflict)));
-  co_return conflict;
+  co_return co_await request.get_namespace().test_lock(make_lock_credentials(), inode_id, lock);
 }
 
 // HDF5 uses the size from before its non-blocking flock. A request that was refused at first must therefore
@@ -111,15 +173,11 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
   const std::shared_ptr<FileHandle> handle = context.files.get(handle_id);
   OpenFile& file = handle->file;
   request.mark_as_lock_change(should_wait && lock.mode != LockMode::kUnlocked);
-  if (lock.mode == LockMode::kUnlocked) {
-    co_return co_await report_save_failure(request, file, co_await save_and_unlock(context, file, lock));
-  }
+  if (lock.mode == LockMode::kUnlocked) co_return co_await handle_unlock(request, file, lock);
   const uint64_t initial_size = file.get_cached_attributes().size;
-  RIDGE_CO_TRY(co_await prepare_lock(request, file, lock));
+  co_await prepare_lock(request, file);
   for (bool is_retry = false;; is_retry = true) {
-    const Status status =
-        co_await context.locks.try_lock(file.get_inode_id(), handle_id, lock, request.get_user_id(),
-                                        [&request] { return request.is_abandoned(); });
+    const Status status = co_await try_lock(request, file, handle_id, lock);
     if (status && is_retry && !should_wait && lock.kind == LockKind::kFlock)
       co_return co_await undo_flock_after_resize(request, file.get_inode_id(), lock, initial_size);
     if (!status.has_error_code(ErrorCode::kWouldBlock)) co_return status;
@@ -153,10 +211,6 @@ Task<Status> handle_getlk(Request& request, InodeId inode_id, FileLock lock) {
 
 }  // namespace
 
-Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id) {
-  while (context.unlocking_inode_ids.contains(inode_id)) co_await context.unlock_finished.wait();
-}
-
 // Any process of the mount may act for a lock's holder, on any file.
 Task<> save_all_changes(MountContext& context) {
   TaskGroup write_backs;
@@ -166,27 +220,36 @@ Task<> save_all_changes(MountContext& context) {
   co_await context.client.flush_all_files();
 }
 
-Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id) {
-  const FileLock lock{.owner_id = owner_id};
-  const InodeId inode_id = handle.file.get_inode_id();
-  if (!context.locks.has_owner(inode_id, lock)) co_return {};
-  if (context.locks.get_held_mode(inode_id, lock) == LockMode::kUnlocked) {
-    context.background_tasks.spawn(unlock_in_background(context.locks, inode_id, lock));
-    co_return {};
-  }
-  co_return co_await save_and_unlock(context, handle.file, lock);
-}
-
-Task<> announce_close(const Request& request, FileHandle& handle) {
+Task<Status> close_descriptor(Request& request, FileHandle& handle, uint64_t handle_id, uint64_t owner_id,
+                              Task<Status> save) {
   MountContext& context = request.get_context();
-  const InodeId inode_id = handle.file.get_inode_id();
-  co_await context.client.flush_all_files();
-  const auto status =
-      co_await with_timeout(kLockCheckTimeout, context.client.get_shard_caller().check_fences());
-  handle.may_have_lost_lock = status && status->has_error_code(ErrorCode::kIo);
-  context.closing_inode_ids.insert(inode_id);
-  co_await request.get_namespace().announce_close(inode_id, /*is_finished=*/false);
-  context.background_tasks.spawn(end_close_announcement(context, inode_id, request.get_thread_id()));
+  const InodeId inode_id = handle.leased_inode_id;
+  const FileLock lock{.owner_id = owner_id};
+  const auto has_posix_lock = [&] { return context.locks.get_held_mode(inode_id, lock) != LockMode::kUnlocked; };
+  if (context.running_writes.has_request(owner_id))
+    context.background_tasks.spawn(wait_for_owner_writes(context, owner_id));
+  CloseAnnouncement announcement(request, inode_id);
+  TaskGroup early_announcement;
+  // A killed process ends before its saves do.
+  if (context.locks.has_handle(inode_id, handle_id) || has_posix_lock())
+    early_announcement.spawn(announcement.send_after_kill());
+  Status status = co_await save;
+  request.mark_as_lock_change(/*is_lock_wait=*/false);
+  if (has_posix_lock()) {
+    Status save_status;
+    const Status unlock_status =
+        co_await save_and_release(context, handle.file, context.locks.unlock_range(inode_id, lock), save_status);
+    // The loss of the lock concerns only the writes that it has kept from being saved.
+    if (status) status = unlock_status || unlock_status.has_error_code(ErrorCode::kIo) ? save_status : unlock_status;
+  } else if (context.locks.has_owner(inode_id, lock)) {
+    context.background_tasks.spawn(unlock_in_background(context.locks, inode_id, lock));
+  }
+  if (context.locks.has_other_holder(inode_id, handle_id, owner_id)) {
+    co_await prepare_lock_release(context, handle);
+    co_await announcement.send();
+  }
+  if (request.is_abandoned()) co_await early_announcement.join();
+  co_return status;
 }
 
 Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t handle_id) {
@@ -200,9 +263,9 @@ Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t 
     context.unlocking_inode_ids.erase(context.unlocking_inode_ids.find(inode_id));
     context.unlock_finished.notify_all();
   };
-  // A failed save flags the file.
-  std::ignore = co_await finish_guarded_changes(context, handle.file);
-  const Status status = co_await context.locks.unlock_handle(inode_id, handle_id);
+  Status save_status;  // A failed save flags the file.
+  const Status status =
+      co_await save_and_release(context, handle.file, context.locks.unlock_handle(inode_id, handle_id), save_status);
   if (!status) spdlog::warn("the unlock of inode {} failed: {}", inode_id, status.error().message);
 }
 

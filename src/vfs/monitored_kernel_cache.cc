@@ -16,11 +16,10 @@ Task<> report_completion(Task<> wait, Condition& state_changed) {
 
 }  // namespace
 
-Task<Status> MonitoredKernelCache::wait_unless_stalled(Task<> wait) {
+Task<> MonitoredKernelCache::wait_unless_stalled(Task<> wait) {
   TaskGroup group;
   group.spawn(report_completion(std::move(wait), state_changed_));
   while (group.size() > 0 && stalled_call_count_ == 0) co_await state_changed_.wait();
-  co_return {};
 }
 
 // It runs until its call ends.

@@ -12,7 +12,7 @@ class MonitoredKernelCache final : public KernelCache {
   explicit MonitoredKernelCache(KernelCache& cache) : cache_(cache) {}
 
   // Returns when `wait` has ended or a call has stalled.
-  Task<Status> wait_unless_stalled(Task<> wait);
+  Task<> wait_unless_stalled(Task<> wait);
 
   Task<Result<CachedAttributes>> access_path(HelperPool pool, const std::string& path, PathAccess access,
                                              SharedThreadId thread_id) override;

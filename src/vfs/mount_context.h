@@ -31,6 +31,7 @@
 #include "vfs/query_service.h"
 #include "vfs/rename_cycles.h"
 #include "vfs/rename_races.h"
+#include "vfs/request_set.h"
 #include "vfs/special_inode_table.h"
 #include "vfs/step_batcher.h"
 #include "vfs/stream_detector.h"
@@ -41,7 +42,7 @@ namespace ridge {
 // For an open by the InodeRefresher. HandleTable starts at 1.
 inline constexpr uint64_t kNoHandleId = 0;
 
-// The open files or directories of the kernel. A request that outlives the release shares its handle.
+// The open files or directories of the kernel.
 template <typename Handle>
 class HandleTable {
  public:
@@ -162,10 +163,11 @@ struct MountContext {
   // When each thread last read the start of a file.
   BoundedCache<pid_t, TimePoint> file_read_times;
   LockTable locks{client.get_namespace()};
-  // One for each change that is still running although its caller was killed. It is set when the change ends.
-  std::vector<std::shared_ptr<Event>> abandoned_changes;
-  // The nodes of the abandoned requests that may still release a lock. `unlock_finished` reports changes.
-  absl::btree_multiset<NodeId> abandoned_node_ids;
+  // The handlers that are still running although their callers have stopped waiting, by node.
+  RequestSet abandoned_requests;
+  RequestSet abandoned_file_changes;  // Those of them that change a file, by inode.
+  RequestSet unfinished_changes;      // The changes of callers that may have ended. Unlocks wait for them.
+  RequestSet running_writes;          // By lock owner.
   // The files whose locks a close is releasing.
   absl::btree_multiset<InodeId> unlocking_inode_ids;
   size_t lost_lock_release_count = 0;  // Those of them with FileHandle::may_have_lost_lock.

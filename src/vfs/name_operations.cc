@@ -29,7 +29,9 @@ Task<> reply_with_directory(Request& request, const Attributes& attributes, Node
   MountContext& context = request.get_context();
   if (!request.has_replied()) context.walks.enter_directory(request.get_thread_id(), node_id, attributes);
   context.directory_nodes.record_attributes(node_id, attributes, request.get_directory_record_count());
+  absl::Cleanup remove_reference = [&] { context.directory_nodes.remove_references(node_id, 1); };
   co_await context.walks.wait_for_checks(node_id);
+  std::move(remove_reference).Cancel();
   send_directory(request, *context.directory_nodes.find_attributes(node_id), node_id);
 }
 

@@ -165,9 +165,11 @@ Task<Status> handle_open(Request& request, InodeId inode_id, FileInfo info) {
   auto& [file, lease] = leased_file;
   // The kernel has the size, mode and owner of a lookup before the open.
   lease.has_changed |= context.refresher.has_reported_other_permissions(file.get_cached_attributes());
+  absl::Cleanup remove_lease = [&] { context.page_cache.remove_file(lease.inode_id, file.is_writable()); };
   if (lease.has_changed ||
       context.refresher.find_reported_size(inode_id) != file.get_cached_attributes().size)
     co_await context.page_cache.refresh_size(inode_id);
+  std::move(remove_lease).Cancel();
   register_file(request, std::move(file), lease, info);
   if ((info.flags & O_ACCMODE) != O_RDONLY)
     context.unused_handle_ids.emplace(inode_id, request.get_thread_id(), info.handle_id);

@@ -38,14 +38,10 @@ std::shared_ptr<FileHandle> unregister_file(MountContext& context, uint64_t hand
 
 // Returns when the earlier writes and mapped stores into all files are saved or discarded.
 Task<> save_all_changes(MountContext& context);
-// Releases the POSIX locks that `owner_id` has on the file, as each close(2) does.
-Task<Status> release_posix_locks(MountContext& context, FileHandle& handle, uint64_t owner_id);
-// For a close(2) that may be the last of a description with locks. Conflicting lock requests on all clients
-// wait until its RELEASE is handled, or has not followed.
-Task<> announce_close(const Request& request, FileHandle& handle);
+// Runs `save`, and releases the POSIX locks that `owner_id` has on the file, as each close(2) does.
+Task<Status> close_descriptor(Request& request, FileHandle& handle, uint64_t handle_id, uint64_t owner_id,
+                              Task<Status> save);
 // Releases the locks that belong to the open file description: those of flock(2) and F_OFD_SETLK.
 Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t handle_id);
-// Waits until no release_handle_locks() is running for the file.
-Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id);
 
 }  // namespace ridge

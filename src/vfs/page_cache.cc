@@ -605,6 +605,16 @@ Task<> PageCache::invalidate_discarded_pages(InodeId inode_id) {
   file->discard_finished.notify_all();
 }
 
+Task<> PageCache::handle_unreported_change(InodeId inode_id) {
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
+  if (!file) co_return;
+  // The handler may have assumed that the kernel raises its size.
+  file->add_possible_sizes({0, file->possible_sizes.front().end});
+  refresher_.mark_size_as_uncertain(inode_id);
+  co_await drop_pages(inode_id);
+  co_await refresh_size(inode_id);
+}
+
 Task<> PageCache::refresh_size_and_notify(InodeId inode_id, std::shared_ptr<Event> refreshed) {
   co_await refresh_size(inode_id);
   refreshed->set();

@@ -119,6 +119,8 @@ class PageCache final : private ExternalCache {
   // Returns once the kernel has neither the bytes nor the size of the writes that failed saves have
   // discarded.
   Task<> wait_for_discarded_pages(InodeId inode_id);
+  // For a change that may have taken effect although the kernel has got an error for it.
+  Task<> handle_unreported_change(InodeId inode_id);
   // Returns the attributes for a reply to InodeRefresher::is_drop_thread(). The kernel discards them.
   Attributes prepare_placeholder_reply(InodeId inode_id);
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <climits>
 
+#include "base/simulation_hooks.h"
 #include "cluster/rate_limiter.h"
 
 namespace ridge {
@@ -46,6 +47,7 @@ Request::Request(MountContext& context, const KernelRequest& request)
       group_id_(request.group_id),
       umask_(request.umask),
       load_caller_(context_.load_recorder.identify_caller(thread_id_, user_id_)) {
+  if (request.writer_id != 0) running_write_ = context_.running_writes.add_request(request.writer_id);
   resolve_node_move();
   context_.kernel_leases.get_names().record_request(thread_id_);
   context_.link_counts.record_request(thread_id_);
@@ -53,16 +55,21 @@ Request::Request(MountContext& context, const KernelRequest& request)
 }
 
 Request::~Request() {
+  handler_.cancel_all();
   reply_with_error(EIO);
-  finish_abandoned_change();
-  if (is_in_abandoned_nodes_) {
-    context_.abandoned_node_ids.erase(context_.abandoned_node_ids.find(node_id_));
-    context_.unlock_finished.notify_all();
-  }
   // A release has no caller, and would count as a request of root.
   if (load_caller_ != nullptr && (thread_id_ != 0 || user_id_ != 0 || read_bytes_ + written_bytes_ > 0))
     context_.load_recorder.record_load(*load_caller_,
                                        measure_request(start_time_, read_bytes_, written_bytes_));
+}
+
+Task<> Request::run_handler(Task<> handler, bool is_mandatory) {
+  if (!is_mandatory) kind_ = Kind::kKillable;
+  if (is_mandatory || !is_abandoned_) handler_.spawn(std::move(handler));
+  co_await handler_.join();
+  reply_with_error(EINTR);  // If the handler was cancelled.
+  if (abandoned_file_change_ && !RIDGE_IS_BUG_PLANTED("abandoned-change-keeps-pages"))
+    co_await context_.page_cache.handle_unreported_change(*changed_file_id_);
 }
 
 // After a move the thread uses the node. After a failed move it repeats its path lookup from the start.
@@ -181,6 +188,7 @@ void Request::reply_with_error(int error_number) {
   if (request_ == nullptr) return;
   RequestHandle request = std::exchange(request_, nullptr);
   context_.channel.set_interrupt_handler(request, nullptr);
+  if (error_number != 0 && is_abandoned_ && !is_cancellable()) register_abandoned_handler();
   if (error_number != 0) context_.kernel_leases.get_names().cancel_updates(thread_id_);
   if (is_direct_read_) {
     context_.channel.send_status_from_helper(request, error_number);
@@ -225,48 +233,60 @@ Task<Status> Request::run_until_set(Task<Status> task, const bool& should_cancel
   co_return status.value_or(Error{ErrorCode::kInterrupted, "a signal interrupted the wait"});
 }
 
-// The release needs the requests of write-backs and of the mount's own threads. It can also need a kernel
-// lock that the caller holds.
-Task<Status> Request::wait_for_lost_lock_releases() {
+Task<> Request::wait_until_abandoned() {
+  while (!is_abandoned_) co_await state_changed_.wait();
+}
+
+// close(2) returns before the release of its lost lock, which would fail the process's next call. The release
+// needs the requests of write-backs and of the mount's own threads. It can also need a kernel lock that the
+// caller holds.
+Task<> Request::wait_for_lost_lock_releases() {
   constexpr Duration kReleaseTimeout = 2s;
-  if (thread_id_ == 0 || context_.refresher.is_refresh_thread(thread_id_)) co_return {};
+  if (thread_id_ == 0 || context_.refresher.is_refresh_thread(thread_id_)) co_return;
   for (const TimePoint deadline = get_time() + kReleaseTimeout; context_.lost_lock_release_count > 0;) {
     if (!co_await context_.unlock_finished.wait_until(deadline)) break;
   }
-  co_return {};
 }
 
-// The kernel repeats a call only once after ESTALE, and the state for that repetition expires.
-std::optional<Task<Status>> Request::make_limit_wait(LimitClass limit_class) {
-  if (limit_class == LimitClass::kExempt) return std::nullopt;
-  std::optional<Task<>> payment = get_client().get_connection().get_rate_limiter().make_payment_wait(
-      load_caller_->owner, limit_class == LimitClass::kTransfer);
-  if (!payment || is_retry() || context_.refresher.is_refresh_thread(thread_id_)) return std::nullopt;
-  return wait_for_payment(std::move(*payment), limit_class);
-}
-
-Task<Status> Request::wait_for_payment(Task<> payment, LimitClass limit_class) {
-  is_direct_read_ = limit_class == LimitClass::kTransfer;  // It may be one.
-  RIDGE_CO_TRY(
-      co_await run_until_abandoned(context_.monitored_cache.wait_unless_stalled(std::move(payment))));
-  is_direct_read_ = false;
-  co_return {};
+Task<> Request::wait_for_admission(LimitClass limit_class) {
+  if (limit_class != LimitClass::kExempt) {
+    std::optional<Task<>> payment = get_client().get_connection().get_rate_limiter().make_payment_wait(
+        load_caller_->owner, limit_class == LimitClass::kTransfer);
+    // The kernel repeats a call only once after ESTALE, and the state for that repetition expires.
+    if (payment && !is_retry() && !context_.refresher.is_refresh_thread(thread_id_)) {
+      is_direct_read_ = limit_class == LimitClass::kTransfer;  // It may be one.
+      co_await context_.monitored_cache.wait_unless_stalled(std::move(*payment));
+      is_direct_read_ = false;
+    }
+  }
+  if (context_.lost_lock_release_count > 0) co_await wait_for_lost_lock_releases();
+  if (const auto create = context_.pending_creates.find_running_create(InodeId{node_id_}))
+    co_await create->finished.wait();
+  kind_ = Kind::kChange;
 }
 
 void Request::mark_as_lock_change(bool is_lock_wait) {
   kind_ = is_lock_wait ? Kind::kLockWait : Kind::kLockChange;
-  finish_abandoned_change();
+  unfinished_change_.reset();
 }
 
-void Request::finish_abandoned_change() {
-  if (change_finished_ == nullptr) return;
-  change_finished_->set();
-  std::erase(context_.abandoned_changes, std::exchange(change_finished_, nullptr));
+Task<> Request::begin_file_change(InodeId inode_id) {
+  changed_file_id_ = inode_id;
+  return context_.abandoned_file_changes.wait_for_requests(to_integer(inode_id));
+}
+
+void Request::register_abandoned_handler() {
+  abandoned_request_ = context_.abandoned_requests.add_request(node_id_);
+  if (kind_ == Kind::kChange) unfinished_change_ = context_.unfinished_changes.add_request();
+  if (changed_file_id_)
+    abandoned_file_change_ = context_.abandoned_file_changes.add_request(to_integer(*changed_file_id_));
 }
 
 void Request::mark_as_abandoned() {
   is_abandoned_ = true;
   state_changed_.notify_all();
+  if (is_cancellable() && request_ != nullptr && !RIDGE_IS_BUG_PLANTED("page-read-outlives-caller"))
+    handler_.cancel_all();
 }
 
 void Request::handle_interrupt() {
@@ -294,13 +314,6 @@ Task<> Request::abandon_after_interrupt() {
     co_await sleep_for(kSignalPollInterval);
   if (request_ == nullptr) co_return;
   mark_as_abandoned();
-  if (kind_ == Kind::kChange)
-    change_finished_ = context_.abandoned_changes.emplace_back(std::make_shared<Event>());
-  if (kind_ != Kind::kRepeatable) {
-    is_in_abandoned_nodes_ = true;
-    context_.abandoned_node_ids.insert(node_id_);
-    context_.unlock_finished.notify_all();
-  }
   reply_with_error(EINTR);
 }
 

@@ -12,13 +12,21 @@ enum class LimitClass : uint8_t { kExempt, kOperation, kTransfer };
 
 // One request of the kernel. It sends exactly one reply.
 //
-// A signal that ends the caller's process also ends its wait. The handler runs on, and its reply is dropped.
-// It starts no change in run_until_abandoned(), and the mount releases no lock before its other changes end.
+// A signal that ends the caller's process also ends its wait, and the kernel then drops its locks and releases
+// its files (journal/710-abandoned-requests.md). A handler that changes nothing is cancelled before that, so
+// it must be safe to cancel. Any other handler runs on, and its reply is dropped. Until it has ended, the mount
+// keeps its file open and releases no lock. It starts no change in run_until_abandoned().
 class Request final : private InterruptHandler {
  public:
   Request(MountContext& context, const KernelRequest& request);
   Request(const Request&) = delete;
   ~Request();
+
+  // Runs `handler`, which calls wait_for_admission() first and finish() last. With `is_mandatory`, it also runs
+  // for a caller that is being killed.
+  Task<> run_handler(Task<> handler, bool is_mandatory);
+  // Waits for the caps of the caller's user and job, and for earlier requests that this one depends on.
+  Task<> wait_for_admission(LimitClass limit_class);
 
   MountContext& get_context() const { return context_; }
   Client& get_client() const { return context_.client; }
@@ -88,41 +96,48 @@ class Request final : private InterruptHandler {
   // Returns the error for a request that the mount does not serve. The caller gets only EACCES.
   Error log_refusal(std::string cause) const;
 
-  // Lets a signal that the caller handles end the wait too, with EINTR. Not for requests that change
+  // Lets a signal cancel the handler, also one that the caller handles. Not for requests that change
   // something: programs repeat a call after EINTR, or take it for success if the call is close(2).
   void mark_as_repeatable() { kind_ = Kind::kRepeatable; }
-  // Only a signal that ends the process ends the wait. The kernel turns any error of a page fault into
+  // The same, but only for a signal that ends the process. The kernel turns any error of a page fault into
   // EFAULT or SIGBUS.
-  void mark_as_page_fault() { kind_ = Kind::kPageFault; }
+  void mark_as_page_fault() { kind_ = Kind::kKillable; }
+  // For a change of a file's bytes or attributes. If it is abandoned, the kernel's pages and size are updated
+  // after the handler. The task ends when that is done for all earlier changes of the file, as if their callers
+  // had kept the inode's lock.
+  Task<> begin_file_change(InodeId inode_id);
   // For a request that only takes or releases locks from now on. With `is_lock_wait`, any signal ends the
   // wait.
   void mark_as_lock_change(bool is_lock_wait);
   // True once the caller cannot get the handler's result: it is being killed, or has got EINTR.
   bool is_abandoned() const { return is_abandoned_; }
+  // Call it before a change that follows a wait.
+  Status check_not_abandoned() const {
+    if (is_abandoned_) return Error{ErrorCode::kInterrupted, "the caller has stopped waiting"};
+    return {};
+  }
   // Returns the result of `task`, or cancels it and returns kInterrupted when the caller gets any signal.
   Task<Status> run_until_interrupted(Task<Status> task);
   // The same once is_abandoned() holds.
   Task<Status> run_until_abandoned(Task<Status> task) {
     return run_until_set(std::move(task), is_abandoned_);
   }
-  // close(2) returns before the release of its lost lock, which would fail the process's next call.
-  Task<Status> wait_for_lost_lock_releases();
-  // Returns null unless the caller's user or job is over a cap. The task fails only if the caller is killed.
-  std::optional<Task<Status>> make_limit_wait(LimitClass limit_class);
+  Task<> wait_until_abandoned();
 
  private:
-  enum class Kind : uint8_t { kChange, kRepeatable, kPageFault, kLockChange, kLockWait };
+  enum class Kind : uint8_t { kChange, kRepeatable, kKillable, kLockChange, kLockWait };
 
   void record_argument(const Attributes& attributes) { context_.acls.record_attributes(attributes); }
   void record_argument(const EntryReply& entry) { record_argument(entry.attributes); }
   void record_argument(const auto& /*argument*/) {}
   Task<Status> run_until_set(Task<Status> task, const bool& should_cancel);
-  Task<Status> wait_for_payment(Task<> payment, LimitClass limit_class);
+  Task<> wait_for_lost_lock_releases();
+  bool is_cancellable() const { return kind_ == Kind::kRepeatable || kind_ == Kind::kKillable; }
   bool lease_name(const Attributes* attributes);
   void log_failure(const Error& error) const;
   void reply_with_error(int error_number);
   void mark_as_abandoned();
-  void finish_abandoned_change();
+  void register_abandoned_handler();
   void handle_interrupt() override;
   void resolve_node_move();
   void record_stale_error();
@@ -148,9 +163,14 @@ class Request final : private InterruptHandler {
   bool is_revalidation_ = false;
   bool is_interrupted_ = false;
   bool is_abandoned_ = false;
-  bool is_in_abandoned_nodes_ = false;
+  std::optional<InodeId> changed_file_id_;
   Condition state_changed_;
-  std::shared_ptr<Event> change_finished_;  // The entry in MountContext::abandoned_changes, or null.
+  // In the sets of MountContext.
+  RequestSet::Membership abandoned_request_;
+  RequestSet::Membership abandoned_file_change_;
+  RequestSet::Membership unfinished_change_;
+  RequestSet::Membership running_write_;
+  TaskGroup handler_;
   TaskGroup interrupt_monitor_;
 };
 
@@ -162,26 +182,23 @@ Task<> finish_deferred_create(Client& client, Argument& argument) {
 }
 
 template <typename... Parameters>
+Task<> call_handler(Request& request, LimitClass limit_class, Task<Status> (*handler)(Request&, Parameters...),
+                    std::type_identity_t<Parameters>&... arguments) {
+  co_await request.wait_for_admission(limit_class);
+  if (request.get_context().defers_creates)
+    (co_await finish_deferred_create(request.get_client(), arguments), ...);
+  request.finish(co_await handler(request, std::move(arguments)...));
+}
+
+template <typename... Parameters>
 Task<> run_request(MountContext& context, KernelRequest kernel_request, LimitClass limit_class,
-                   Task<Status> (*handler)(Request&, Parameters...),
+                   bool is_mandatory, Task<Status> (*handler)(Request&, Parameters...),
                    std::type_identity_t<Parameters>... arguments) {
   Request request(context, kernel_request);
   const auto tracking = context.pending_creates.track_request(
       InodeId{request.get_node_id()},
       {request.get_thread_id(), request.get_user_id(), request.get_group_id()});
-  if (std::optional<Task<Status>> wait = request.make_limit_wait(limit_class)) {
-    if (const Status status = co_await *wait; !status) co_return request.finish(status);
-  }
-  if (request.get_context().lost_lock_release_count > 0) {
-    const Status status = co_await request.run_until_abandoned(request.wait_for_lost_lock_releases());
-    if (!status) co_return request.finish(status);
-  }
-  if (const auto create =
-          request.get_context().pending_creates.find_running_create(InodeId{request.get_node_id()}))
-    co_await create->finished.wait();
-  if (request.get_context().defers_creates)
-    (co_await finish_deferred_create(request.get_client(), arguments), ...);
-  request.finish(co_await handler(request, std::move(arguments)...));
+  co_await request.run_handler(call_handler(request, limit_class, handler, arguments...), is_mandatory);
 }
 
 }  // namespace ridge

@@ -260,22 +260,20 @@ Task<Result<EmptyReply>> FileLocks::handle_announce_close(const Identity& identi
   co_return co_await shard_.run_read<EmptyReply>(identity, request.header, InodeId{}, announce_close);
 }
 
-bool FileLocks::has_conflict(const SetLockRequest& request) {
+bool FileLocks::has_conflict(InodeId inode_id, const HeldLock& lock) {
   const BackgroundTransaction transaction(shard_.get_leadership());
-  return find_lock_conflict(filter_live_locks(load_locks(*transaction, request.inode_id)),
-                            {request.header.session_id, request.lock})
-      .has_value();
+  return find_lock_conflict(filter_live_locks(load_locks(*transaction, inode_id)), lock).has_value();
 }
 
-Task<> FileLocks::wait_for_announced_closes(const SetLockRequest& request) {
+Task<> FileLocks::wait_for_announced_closes(InodeId inode_id, HeldLock lock) {
   const TimePoint deadline = get_time() + AnnounceCloseRequest::kMaxDuration;
   while (true) {
     TimePoint end_time = TimePoint::min();
-    for (auto entry = close_deadlines_.lower_bound({request.inode_id, SessionId{}});
-         entry != close_deadlines_.end() && entry->first.first == request.inode_id; ++entry)
+    for (auto entry = close_deadlines_.lower_bound({inode_id, SessionId{}});
+         entry != close_deadlines_.end() && entry->first.first == inode_id; ++entry)
       end_time = std::max(end_time, std::min(entry->second, deadline));
-    if (end_time <= get_time() || !has_conflict(request)) co_return;
-    const std::shared_ptr<Condition> condition = change_conditions_.at(request.inode_id);
+    if (end_time <= get_time() || !has_conflict(inode_id, lock)) co_return;
+    const std::shared_ptr<Condition> condition = change_conditions_.at(inode_id);
     co_await condition->wait_until(end_time);
   }
 }
@@ -343,14 +341,15 @@ Task<> FileLocks::wait_for_offers(const SetLockRequest& request) {
   const TimePoint deadline = get_time() + kMaxOfferWait;
   while (const std::shared_ptr<LockQueue> queue = find_queue(request.inode_id)) {
     update_queue(request.inode_id, *queue);
-    const auto offer = queue->find_conflicting_offer({request.header.session_id, request.lock});
-    if (offer == nullptr || has_conflict(request) || !co_await offer->state_changed.wait_until(deadline))
+    const HeldLock lock{request.header.session_id, request.lock};
+    const auto offer = queue->find_conflicting_offer(lock);
+    if (offer == nullptr || has_conflict(request.inode_id, lock) || !co_await offer->state_changed.wait_until(deadline))
       break;
   }
 }
 
 Task<Result<SetLockReply>> FileLocks::handle_set_lock(const Identity& identity, SetLockRequest request) {
-  co_await wait_for_announced_closes(request);
+  co_await wait_for_announced_closes(request.inode_id, {request.header.session_id, request.lock});
   co_await wait_for_offers(request);
   const auto set_lock_and_dequeue = [&](RequestContext& context) {
     Result<SetLockReply> reply = set_lock(context, request);
@@ -421,6 +420,7 @@ TestLockReply FileLocks::test_lock(Transaction& transaction, const TestLockReque
 Task<Result<TestLockReply>> FileLocks::handle_test_lock(const Identity& identity, TestLockRequest request) {
   RIDGE_CO_TRY(validate_lock(request.lock));
   if (request.should_wait) co_return co_await wait_in_queue(identity, request);
+  co_await wait_for_announced_closes(request.inode_id, {request.header.session_id, request.lock});
   const uint64_t check_sequence = ++check_sequence_;
   const auto should_delay_reply = [&] {
     const BackgroundTransaction transaction(shard_.get_leadership());

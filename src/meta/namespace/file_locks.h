@@ -63,7 +63,7 @@ class FileLocks {
   void limit_holder_count(Transaction& transaction);
   void replace_locks(Transaction& transaction, InodeId inode_id, const std::vector<HeldLock>& old_locks,
                      std::vector<HeldLock> new_locks);
-  Task<> wait_for_announced_closes(const SetLockRequest& request);
+  Task<> wait_for_announced_closes(InodeId inode_id, HeldLock lock);
   // Returns null if the inode has no waiter.
   std::shared_ptr<LockQueue> find_queue(InodeId inode_id) const;
   void mark_queue_changed(InodeId inode_id, const FileLock& lock);
@@ -72,7 +72,7 @@ class FileLocks {
   Task<> run_queue(InodeId inode_id, std::shared_ptr<LockQueue> queue);
   Task<Result<TestLockReply>> wait_in_queue(const Identity& identity, const TestLockRequest& request);
   Task<> wait_for_offers(const SetLockRequest& request);
-  bool has_conflict(const SetLockRequest& request);
+  bool has_conflict(InodeId inode_id, const HeldLock& lock);
   void end_session(SessionId session_id);
 
   Shard& shard_;

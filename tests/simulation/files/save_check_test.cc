@@ -153,7 +153,7 @@ SIMULATION_TEST_F(SaveCheckTest, SyncAndCloseFailForBytesThatWereLostAfterAnothe
   co_await create_file(kTwoMirrors);
   OpenFile handle = co_await open_and_write(1000);
   CO_ASSERT_OK(co_await handle.sync_without_report({SyncKind::kClose}));
-  CO_ASSERT_OK(co_await handle.sync_without_report({SyncKind::kUnlock}));
+  CO_ASSERT_OK(co_await handle.sync_without_report({SyncKind::kImplicit}));
   // The writer could otherwise store its second copy after the rollback.
   co_await wait_for_resync();
   CO_ASSERT_OK(co_await roll_back_storage(*cluster, snapshots));
