@@ -61,6 +61,7 @@ constexpr auto kFuseOptions =
 constexpr Duration kInheritanceTimeout = 2s;
 constexpr size_t kMaxNotificationThreadCount = 64;
 constexpr size_t kMaxRefreshThreadCount = 16;
+constexpr size_t kMaxLockThreadCount = 2;
 // The jobs of these pools wait for the event loop.
 constexpr ThreadPoolOptions kHelperPoolOptions{.idle_timeout = 500ms, .may_run_on_caller = false};
 // The reply threads, and a few in each pool with their isolated threads.
@@ -114,6 +115,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
   RIDGE_CO_TRY(check_thread_limit());
   ThreadPool refresh_threads(kMaxRefreshThreadCount, kHelperPoolOptions);
   ThreadPool notification_threads(kMaxNotificationThreadCount, kHelperPoolOptions);
+  ThreadPool lock_threads(kMaxLockThreadCount, kHelperPoolOptions);
   ProcInspector inspector(notification_threads);
   // The session outlives the context, whose cancelled requests reply through it.
   FuseSession session;
@@ -143,9 +145,13 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
   client.get_namespace().set_mount_identity(identity);
   inspector.set_device_id(identity.device_id);
   inspector.set_reply_flusher([&session] { session.flush_replies(); });
-  const LockInheritance inheritance(client.get_shard_caller(), identity.location_id,
+  LockInheritance inheritance(client.get_shard_caller(), identity.location_id,
                                     std::bind_front(may_mount_be_in_use, identity),
                                     std::bind_front(save_all_changes, std::ref(context)));
+  context.update_inherited_locks = std::bind_front(&LockInheritance::update_holders, &inheritance);
+  context.locks.set_acquisition_handler([&lock_threads, &options, identity](ShardId shard_id) {
+    return lock_threads.run(std::bind_front(notify_next_mount, identity, options.mount_point, shard_id));
+  });
   // Later, only changes wait for a shard that has not answered.
   std::ignore =
       co_await client.get_shard_caller().get_lock_fences().wait_for_inherited_holders(kInheritanceTimeout);

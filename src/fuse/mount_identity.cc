@@ -2,11 +2,14 @@
 
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 #include <xxhash.h>
 
 #include "config/small_file.h"
+#include "fuse/isolated_thread.h"
 #include "fuse/system_call.h"
+#include "vfs/queries.h"
 
 namespace ridge {
 namespace {
@@ -39,6 +42,17 @@ bool may_mount_be_in_use(const MountIdentity& own_mount, const MountIdentity& ea
   const std::optional<uint64_t> entry_id = find_entry_id(earlier_mount.device_id);
   return !entry_id ||
          (*entry_id != 0 && (earlier_mount.entry_id == 0 || earlier_mount.entry_id == *entry_id));
+}
+
+Status notify_next_mount(const MountIdentity& own_mount, const std::string& mount_point, ShardId shard_id) {
+  if (read_device_id(mount_point) == own_mount.device_id) return {};
+  const std::string name = fmt::format("{}{}", kInheritanceQueryPrefix, to_integer(shard_id));
+  return run_on_isolated_thread([&]() -> Status {
+    // Any other error means that no running mount of this store is there.
+    if (::getxattr(mount_point.c_str(), name.c_str(), nullptr, 0) >= 0 || errno != EIO) return {};
+    return make_error(ErrorCode::kUnreachable, "the next mount at {} cannot list the locks on metadata shard {}",
+                      mount_point, shard_id);
+  });
 }
 
 }  // namespace ridge

@@ -316,7 +316,7 @@ struct LockHolder {
 };
 
 struct ListLockHoldersReply {
-  std::vector<LockHolder> holders;
+  std::vector<LockHolder> holders;  // One with a `holder_id` of zero stands for any that were forgotten.
 };
 
 // A read. It lists the other sessions with MountIdentity::location_id. A user key sees only those of its

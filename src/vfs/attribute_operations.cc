@@ -1,3 +1,5 @@
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <sys/xattr.h>
 
@@ -391,6 +393,13 @@ Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string nam
     QueryService& queries = request.get_context().queries;
     reply_with_xattr_bytes(
         request, queries.open_channel(inode_id, request.get_user_id(), request.get_thread_id()), capacity);
+    co_return {};
+  }
+  uint32_t shard = 0;
+  if (absl::string_view argument = name;
+      absl::ConsumePrefix(&argument, kInheritanceQueryPrefix) && absl::SimpleAtoi(argument, &shard)) {
+    RIDGE_CO_TRY(co_await request.get_context().update_inherited_locks(ShardId{shard}));
+    reply_with_xattr_bytes(request, "", capacity);
     co_return {};
   }
   if (name.starts_with(kQueryPrefix) || name == kLocationQuery) {

@@ -1,6 +1,5 @@
 #include <linux/falloc.h>
 
-#include "base/simulation_hooks.h"
 #include "vfs/mount_path.h"
 #include "vfs/operations.h"
 
@@ -446,10 +445,8 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
 
 // The source of a copy is the request's node, and its destination the changed file.
 Task<> unregister_after_handlers(MountContext& context, NodeId node_id, uint64_t handle_id) {
-  if (!RIDGE_IS_BUG_PLANTED("release-overtakes-handler")) {
-    co_await context.abandoned_requests.wait_for_requests(node_id);
-    co_await context.abandoned_file_changes.wait_for_requests(node_id);
-  }
+  co_await context.abandoned_requests.wait_for_requests(node_id);
+  co_await context.abandoned_file_changes.wait_for_requests(node_id);
   unregister_file(context, handle_id);
 }
 

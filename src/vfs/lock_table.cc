@@ -65,7 +65,8 @@ Task<Status> LockTable::try_lock(InodeId inode_id, uint64_t handle_id, FileLock 
 
   const RangeList ranges = get_lock_ranges(lock);
   owner->ranges_by_handle.try_emplace(handle_id);
-  const Status status = co_await names_.set_lock(make_lock_credentials(user_id), inode_id, lock);
+  Status status = co_await names_.set_lock(make_lock_credentials(user_id), inode_id, lock);
+  if (status && acquisition_handler_) status = co_await acquisition_handler_(get_shard_id(inode_id));
   if (status && !is_abandoned()) {
     owner->is_relocked = lock.kind == LockKind::kFlock && !owner->get_locked_ranges().empty();
     owner->remove_ranges(ranges);

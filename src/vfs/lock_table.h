@@ -20,6 +20,11 @@ class LockTable {
  public:
   explicit LockTable(NamespaceClient& names) : names_(names) {}
 
+  // `handler` runs after each acquisition, with the lock's shard. If it fails with kUnreachable, so does that.
+  void set_acquisition_handler(std::function<Task<Status>(ShardId)> handler) {
+    acquisition_handler_ = std::move(handler);
+  }
+
   // A conflict is kWouldBlock. If `is_abandoned` returns true before the result is known, or the outcome
   // stays unknown, the owner's locks return to their earlier state. Do not cancel it.
   // The loss of the lock fails the reads of `user_id`.
@@ -75,6 +80,7 @@ class LockTable {
   Task<> retry_pending_releases(OwnerKey key);
 
   NamespaceClient& names_;
+  std::function<Task<Status>(ShardId)> acquisition_handler_;
   std::map<OwnerKey, Owner> owners_;
   TaskGroup retry_tasks_;
 };

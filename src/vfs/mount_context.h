@@ -163,6 +163,7 @@ struct MountContext {
   // When each thread last read the start of a file.
   BoundedCache<pid_t, TimePoint> file_read_times;
   LockTable locks{client.get_namespace()};
+  std::function<Task<Status>(ShardId)> update_inherited_locks;  // LockInheritance::update_holders().
   // The handlers that are still running although their callers have stopped waiting, by node.
   RequestSet abandoned_requests;
   RequestSet abandoned_file_changes;  // Those of them that change a file, by inode.

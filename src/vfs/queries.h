@@ -34,6 +34,9 @@ inline constexpr char kLocationQuery[] = "system.ridge.location";
 // is read-only until its user sets the attribute to `socket_name`, which the kernel refuses on a read-only
 // mount.
 inline constexpr char kChannelQuery[] = "system.ridge.channel";
+// It has no value. The name continues with the id of a shard on which an earlier mount at this path has just
+// taken a lock. See LockInheritance::update_holders().
+inline constexpr char kInheritanceQueryPrefix[] = "system.ridge.inherit.";
 
 // Permits one connection to the mount, on which it serves ForwardCallRequest.
 struct CommandChannel {

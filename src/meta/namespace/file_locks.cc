@@ -14,6 +14,7 @@ constexpr Duration kMaxLockWait = 5s;
 constexpr Duration kMaxOfferWait = 2s;
 // At this count, the shard forgets a quarter of the holders, as far as they have expired.
 constexpr size_t kMaxHolderCount = 16384;
+constexpr size_t kMinRetainedHolderCount = kMaxHolderCount / 4 * 3;
 
 struct LockRecord {
   std::vector<HeldLock> locks;
@@ -135,16 +136,11 @@ void FileLocks::limit_holder_count(Transaction& transaction) {
   if (holders.get_records().size() < kMaxHolderCount) return;
   std::vector<std::tuple<bool, uint64_t, SessionId>> candidates;
   for (const auto& [session_id, record] : holders.get_records()) {
-    const uint64_t location_id = record.mount.location_id;
-    // It stands for the mount's locks on all shards.
-    const bool is_registration =
-        location_id != 0 &&
-        get_location_shard(location_id, shard_.get_map().get_shard_count()) == shard_.get_id();
     if (holders.is_expired(session_id))
-      candidates.emplace_back(is_registration || holds_locks(session_id), record.creation_time_s, session_id);
+      candidates.emplace_back(holds_locks(session_id), record.creation_time_s, session_id);
   }
   std::ranges::sort(candidates);
-  candidates.resize(std::min(candidates.size(), kMaxHolderCount / 4));
+  candidates.resize(std::min(candidates.size(), kMaxHolderCount - kMinRetainedHolderCount));
   for (const auto& [has_locks, creation_time_s, session_id] : candidates) {
     holders.erase_holder(transaction, session_id);
     holder_checks_.erase(session_id);
@@ -242,6 +238,8 @@ Task<Result<ListLockHoldersReply>> FileLocks::handle_list_holders(const Identity
         reply.holders.push_back(
             {holders.get_fence(session_id), record.mount, record.user_id, holds_locks(session_id)});
     }
+    // A forgotten registration may have stood for locks on other shards.
+    if (holders.get_records().size() >= kMinRetainedHolderCount) reply.holders.emplace_back();
     return reply;
   };
   co_return co_await shard_.run_read<ListLockHoldersReply>(identity, request.header, InodeId{}, list_holders);

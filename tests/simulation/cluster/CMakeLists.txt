@@ -42,6 +42,7 @@ add_test(NAME simulation_repair_order COMMAND ${simulate} --jobs 1 --seed-count 
 add_test(NAME simulation_rotating COMMAND ${simulate} --jobs 1 --seed-count 6 --rotating)
 add_test(NAME simulation_upgrade COMMAND ${simulate} --jobs 1 --seed-count 20 --upgrade)
 add_test(NAME simulation_mounts COMMAND ${simulate} --jobs 1 --seed-count 134 --mounts)
+add_test(NAME simulation_killed_callers COMMAND ${simulate} --jobs 1 --seed-count 40 --mounts --fault kill-caller)
 add_test(NAME simulation_mounts_replay COMMAND ${simulate} --jobs 1 --first-seed 101 --seed-count 20 --mounts --replay)
 foreach(first_seed RANGE 1 400 50)
   add_test(NAME simulation_seeds_${first_seed} COMMAND ${simulate} --jobs 1 --first-seed ${first_seed} --seed-count 50)
@@ -247,6 +248,8 @@ ridge_add_planted_bug_test(sweep-ignores-disk-order "a seek for each read" --rot
 ridge_add_planted_bug_test(sweep-starves-oldest-read "starved read" --rotating)
 
 # Past bugs of the mount.
+ridge_add_planted_bug_test(abandoned-change-keeps-pages "stale page after a kill" --mounts --fault kill-caller)
+ridge_add_planted_bug_test(page-read-outlives-caller "stale page after a kill" --mounts --fault kill-caller)
 ridge_add_planted_bug_test(cached-directory-not-validated "stale path" --mounts)
 ridge_add_planted_bug_test(change-omits-assumed-path "stale path" --mounts)
 ridge_add_planted_bug_test(deferred-refusal-dropped "stale path" --mounts)

@@ -15,6 +15,8 @@ constexpr uint32_t kMountCount = 2;
 constexpr Duration kMaxStopTime = 6s;
 // The rest of a content lease, and the drop of the pages.
 constexpr Duration kCacheRecoveryTime = 4s;
+// A handler then outlasts the wait of its killed caller.
+constexpr LatencyRange kKilledCallerLatency{20ms, 60ms};
 constexpr int64_t kFrozenClockDrift = -999'990;
 
 struct Mount {
@@ -253,12 +255,18 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name,
                                     make_mount_contents_workload(scenario),
                                     make_mount_mode_workload(scenario),
                                     make_mount_lease_workload(),
-                                    make_mount_owner_workload(scenario)};
+                                    make_mount_owner_workload(scenario),
+ make_mount_kill_workload()};
   const std::array<std::vector<size_t>, 5> index_sets = {{{0}, {0, 1, 3}, {2}, {2}, {0, 1, 2}}};
   const std::array<std::vector<size_t>, 4> lease_index_sets = {{{4}, {4}, {4}, {1}}};
   std::vector<MountWorkload*> workloads;
   std::vector<size_t> indexes = is_for_leases ? draw_element(lease_index_sets) : draw_element(index_sets);
   if (is_for_owners) indexes = {5};
+  if (required_fault_name == "kill-caller") {
+    required_fault_name.clear();
+    indexes = {6};
+    scenario.network_latency = draw_value({scenario.network_latency, kKilledCallerLatency});
+  }
   for (const size_t index : indexes) {
     workloads.push_back(all_workloads.at(index).get());
     CO_ASSERT_OK(co_await workloads.back()->create_files(*client));

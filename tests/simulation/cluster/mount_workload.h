@@ -38,11 +38,14 @@ std::unique_ptr<MountWorkload> make_mount_rename_workload(const Scenario& scenar
 std::unique_ptr<MountWorkload> make_mount_lease_workload();
 // Reads the sizes, bytes and mapped pages of open files that other mounts and clients change.
 std::unique_ptr<MountWorkload> make_mount_contents_workload(const Scenario& scenario);
+// Kills threads during their calls.
+std::unique_ptr<MountWorkload> make_mount_kill_workload();
 
 // True for an error after which a change may or may not take effect.
 bool is_outage(const Error& error);
 
-// Starts its own cluster, and runs those workloads under faults. The name is that of FaultInjector.
+// Starts its own cluster, and runs those workloads under faults. The name is that of FaultInjector, or
+// "kill-caller" for only that workload.
 Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name, bool is_rate_limited);
 
 }  // namespace ridge

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "vfs/dispatcher.h"
 
@@ -19,20 +20,23 @@ struct Reply {
   Duration attribute_timeout{};
 };
 
-// /dev/fuse: a queue from the kernel's process to the mount's. No request is interrupted.
+// /dev/fuse: a queue from the kernel's process to the mount's.
 class Connection final : public KernelChannel {
  public:
   using StartFunction = std::function<void(Dispatcher&, const KernelRequest&)>;
 
-  // These two are for the kernel.
+  // These three are for the kernel.
   Task<Reply> send_request(KernelRequest header, StartFunction start);
   void send_forget(NodeId node_id, uint64_t lookup_count);
+  // SIGKILL. It interrupts the thread's present and later requests, which still wait for their replies.
+  void kill_thread(pid_t thread_id);
+  bool is_killed(pid_t thread_id) const { return killed_thread_ids_.contains(thread_id); }
   // For the mount. It never returns.
   Task<> serve_requests(Dispatcher& dispatcher);
   // It runs before a reply with leased attributes. If it returns true, it has paused the mount.
   std::function<bool()> pause_before_reply;
 
-  void set_interrupt_handler(RequestHandle /*request*/, InterruptHandler* /*handler*/) override {}
+  void set_interrupt_handler(RequestHandle request, InterruptHandler* handler) override;
   bool send_status(RequestHandle request, int error_number) override {
     return finish_request(request, {error_number});
   }
@@ -85,11 +89,15 @@ class Connection final : public KernelChannel {
 
  private:
   struct PendingRequest {
+    pid_t thread_id = 0;
     Reply reply;
     Event finished;
+    InterruptHandler* interrupt_handler = nullptr;
+    bool is_interrupted = false;
   };
 
   [[noreturn]] static void reject_reply();
+  void send_interrupt(std::shared_ptr<PendingRequest> request);
   bool finish_request(RequestHandle request, Reply reply);
   Task<> write_leased_attributes(RequestHandle request, Attributes attributes, TimePoint deadline,
                                  bool is_paused);
@@ -97,6 +105,7 @@ class Connection final : public KernelChannel {
   std::deque<std::function<void(Dispatcher&)>> queue_;
   Condition request_queued_;
   std::map<RequestHandle, std::shared_ptr<PendingRequest>> pending_requests_;
+  std::set<pid_t> killed_thread_ids_;
   TaskGroup* mount_tasks_ = nullptr;  // While serve_requests() runs.
 };
 

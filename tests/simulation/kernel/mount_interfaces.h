@@ -78,7 +78,9 @@ class SimulatedInspector final : public CallerInspector {
   std::vector<uint32_t> read_supplementary_groups(pid_t /*thread_id*/) override { return {}; }
   LinuxCapabilities read_linux_capabilities(pid_t /*thread_id*/) override { return {}; }
   bool lacks_set_id_capability(pid_t /*thread_id*/) override { return false; }
-  PendingSignals read_pending_signals(pid_t /*thread_id*/) override { return {}; }
+  PendingSignals read_pending_signals(pid_t thread_id) override {
+    return {.is_fatal = kernel_.connection.is_killed(thread_id)};
+  }
   Task<std::string> read_job_id(pid_t /*thread_id*/) override { co_return ""; }
 
   bool has_thread_ended(pid_t thread_id) override { return !kernel_.threads.contains(thread_id); }

@@ -30,7 +30,10 @@ class Thread {
   Thread(const Thread&) = delete;
   ~Thread() { kernel_.threads.erase(id_); }
 
+  Kernel& get_kernel() const { return kernel_; }
   pid_t get_id() const { return id_; }
+  // Its call ends when the mount replies. Afterwards it may only close its files.
+  void kill() { kernel_.connection.kill_thread(id_); }
   uint32_t get_user_id() const { return user_id_; }
   void set_user_id(uint32_t user_id) { user_id_ = user_id; }
   const SystemCall& get_system_call() const { return call_; }
