@@ -232,3 +232,17 @@ def test_immediate_sync_updates_a_mirror_that_became_stale_after_the_save(
         assert {mirror["state"] for mirror in layout["mirrors"]} == {"in-sync"}
     cluster.run_local("wipe", layout["mirrors"][0]["servers"][0])
     assert cluster.read_file("/file") == b"x" * 8192
+
+
+@pytest.mark.parametrize("cause", ["quota", "flock"])
+def test_save_that_the_mount_begins_does_not_hide_a_later_loss(start_cluster, cause):
+    cluster = start_cluster(storage_count=4, has_trash=True)
+    cluster.run("resync", "pause")
+    if cause == "quota":
+        cluster.run("quota", "set", "ridge:/", "--bytes", "12K")
+    with start_python(WRITER_SOURCE, cluster.mount() / "file") as writer:
+        if cause == "flock":
+            assert run_statement(writer, "import fcntl; fcntl.flock(descriptor, fcntl.LOCK_EX)") == "ok"
+        save_in_background(cluster, writer, 8000)
+        wipe_servers(cluster, list_servers(cluster, "/file"))
+        assert run_statement(writer, "os.fsync(descriptor)") == "Input/output error"

@@ -100,3 +100,14 @@ def test_restore_brings_back_the_flag_of_replaced_contents(cluster, is_dismissed
     assert cluster.read_file("/limited/log") == saved_contents
     assert cluster.get_layout("/limited/log").get("failed_save") == (None if is_dismissed else "writes")
     assert cluster.get_status()["failed_save_file_count"] == (not is_dismissed)
+
+
+def test_private_append_precedes_the_truncation_of_another_mount(cluster):
+    path, other_path = cluster.mount() / "file", cluster.mount() / "file"
+    path.touch(mode=0o600)
+    with path.open("r+b", buffering=0) as file, other_path.open("ab", buffering=0) as other_file:
+        other_file.write(b"SECRET")
+        file.truncate(0)
+        file.write(b"public")
+        os.fchmod(file.fileno(), 0o644)
+    assert cluster.read_file("/file") == b"public"

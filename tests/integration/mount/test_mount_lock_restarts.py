@@ -101,3 +101,23 @@ def test_restart_fences_a_holder_on_a_bind_mount(start_cluster, mount_point, tmp
         run_next_holder(directory)
         assert holder.communicate("\n")[0] == "EIO\n"
     assert (directory / "data").read_bytes() == b"next"
+
+
+@pytest.mark.parametrize("first_source", ["", "fcntl.flock(lock_file(descriptor), fcntl.LOCK_UN)"],
+                         ids=["first-lock", "later-lock"])
+def test_lock_of_a_detached_mount_fences_the_next_one(start_cluster, mount_point, first_source):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    with contextlib.ExitStack() as stack:
+        holder = start_holder(stack, mount_point, f"descriptor = open_lock_file(); {first_source}",
+                              f"lock_file(descriptor); print('locked'); input(); os.chdir(sys.argv[1]); {WRITE}")
+        run_program("fusermount3", "-u", "-z", mount_point)
+        mount_in_foreground(cluster, mount_point)
+        (mount_point / "unlocked").mkdir()
+        print(file=holder.stdin, flush=True)
+        assert holder.stdout.readline() == "locked\n"
+        mount_process.terminate()
+        mount_process.wait()
+        run_next_holder(directory)
+        assert holder.communicate("\n")[0] == "EIO\n"
+    assert (directory / "data").read_bytes() == b"next"

@@ -112,6 +112,34 @@ SIMULATION_TEST_F(LockFencing, NextMountCarriesTheFenceWhileTheEarlierOneIsInUse
   EXPECT_OK(co_await other_client->put_file(root_user, in_root("c"), to_chain("recovered")));
 }
 
+SIMULATION_TEST_F(LockFencing, NextMountCarriesTheFenceAfterTheShardsHaveForgottenHolders) {
+  constexpr uint64_t kOtherMountCount = 16500;
+  std::set<ShardId> shard_ids;
+  {
+    CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+    CO_ASSERT_OK(co_await lose_locks(file));
+    shard_ids.insert(get_shard_id(file.get_inode_id()));
+  }
+  client.reset();
+  ClusterConnection& connection = other_client->get_connection();
+  const uint32_t shard_count = connection.get_map()->get_shard_count();
+  shard_ids.insert(get_location_shard(kLocationId, shard_count));
+  for (const ShardId shard_id : shard_ids) {
+    for (uint64_t index = 1; index <= kOtherMountCount; ++index) {
+      // Only expired holders are forgotten.
+      if (index == kOtherMountCount / 2) co_await sleep_for(2 * ShardOptions().session_timeout);
+      ShardCaller caller(connection);
+      RegisterLockHolderRequest request{.mount = {(kLocationId + index) * shard_count + to_integer(shard_id) - 1}};
+      CO_ASSERT_OK(co_await caller.send_mutation(shard_id, request));
+    }
+  }
+  const LockInheritance inheritance(
+      other_client->get_shard_caller(), kLocationId,
+      [](const MountIdentity& mount) { return mount.location_id == kLocationId; },
+      std::bind_front(&Client::flush_all_files, other_client.get()));
+  EXPECT_ERROR(co_await other_client->put_file(root_user, in_root("c"), to_chain("late")), ErrorCode::kIo);
+}
+
 SIMULATION_TEST_F(LockFencing, OutlastsTheReleaseOfOneOfTwoRanges) {
   CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
   CO_ASSERT_OK(co_await set_lock(file, kSecondByteLock));

@@ -1,0 +1,121 @@
+"""A process is killed while the mount's handler of its call waits for the cluster."""
+
+import contextlib
+import mmap
+import os
+import time
+
+import pytest
+from harness import COMMAND_TIMEOUT_S
+from kernel_reads import is_io_uring_available
+from lock_support import SCRIPT_PREFIX, take_lock
+from mount_support import mount_in_foreground, open_descriptor, pause_processes, requires_root, start_python
+
+PAGE_SIZE = mmap.PAGESIZE
+IORING_OP_WRITE = 23
+# Arguments: the path, the statements before the stall, and those during it.
+CALLER_SCRIPT = SCRIPT_PREFIX + """
+import ctypes, mmap, struct
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+exec(sys.argv[2])
+print("ready")
+input()
+print("calling")
+exec(sys.argv[3])
+"""
+MAP = "mapping = mmap.mmap(descriptor, 0)"
+
+
+def pause_nodes(cluster, role):
+    return pause_processes(*(node["pid"] for node in cluster.list_nodes().values() if node["role"] == role))
+
+
+@contextlib.contextmanager
+def kill_during_call(cluster, role, path, first_source, call_source):
+    """The nodes with `role` stay paused until the block ends."""
+    with start_python(CALLER_SCRIPT, path, first_source, call_source) as caller:
+        assert caller.stdout.readline() == "ready\n"
+        with pause_nodes(cluster, role):
+            print(file=caller.stdin, flush=True)
+            assert caller.stdout.readline() == "calling\n"
+            time.sleep(0.5)  # The kernel would drop a request that the mount has not read.
+            assert caller.poll() is None
+            caller.kill()
+            caller.wait(COMMAND_TIMEOUT_S)
+            yield
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    cluster.write_file("/file", b"x" * 2 * PAGE_SIZE)
+    return cluster
+
+
+@pytest.mark.parametrize("role, first_source, call_source", [
+    pytest.param("storage", MAP, "mapping[0]", id="page-fault"),
+    pytest.param("meta", MAP, "mapping[0]", id="page-fault-without-metadata"),
+    pytest.param("meta", "os.fchown(descriptor, 1, 1); os.fchmod(descriptor, 0o4755); os.setuid(1)",
+                 f"os.pwrite(descriptor, b'y', {2 * PAGE_SIZE})", id="set-id-write", marks=requires_root),
+    pytest.param("meta", "", "os.posix_fallocate(descriptor, 0, 100_000)", id="fallocate")])
+def test_mount_survives_the_release_of_the_file(cluster, mount_point, role, first_source, call_source):
+    mount_process = mount_in_foreground(cluster, mount_point, "-o", "noleases")
+    with kill_during_call(cluster, role, mount_point / "file", first_source, call_source):
+        time.sleep(3.5 if role == "meta" else 0.5)  # The content lease expires, and the release arrives.
+    (mount_point / "other").write_bytes(b"other")
+    assert (mount_point / "file").read_bytes().startswith(b"x" * 2 * PAGE_SIZE)
+    time.sleep(0.5)  # The abandoned handler gets its reply.
+    assert mount_process.poll() is None
+
+
+def test_killed_page_fault_does_not_undo_a_later_store(cluster):
+    path = cluster.mount() / "file"
+    with open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
+        with kill_during_call(cluster, "storage", path, MAP, "mapping[0]"):
+            # The write buffer then has all pages, so the faults need no server.
+            for byte in b"12":
+                os.pwrite(descriptor, bytes([byte]) * 2 * PAGE_SIZE, 0)
+                assert mapping[0] == byte
+        os.fsync(descriptor)
+        mapping[0] = ord("x")
+        mapping.flush()
+    assert cluster.read_file("/file")[:2] == b"x2"
+
+
+def test_killed_truncation_leaves_no_old_pages(cluster):
+    path = cluster.mount() / "file"
+    with open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
+        with kill_during_call(cluster, "meta", path, f"{MAP}; mapping[:]", "os.ftruncate(descriptor, 0)"):
+            pass
+        os.ftruncate(descriptor, 2 * PAGE_SIZE)
+        assert mapping[:] == os.pread(descriptor, 2 * PAGE_SIZE, 0)
+
+
+WRITE_COUNT = 64
+# The mount runs these writes one at a time, and saves each.
+SUBMIT_WRITES = f"""
+from kernel_reads import RING_SIZE, get_address, liburing
+block, ring = bytearray(b"dead"), ctypes.create_string_buffer(RING_SIZE)
+assert liburing.io_uring_queue_init({WRITE_COUNT}, ring, 0) == 0
+for _ in range({WRITE_COUNT}):
+    request = struct.pack("=B3xiQQI36x", {IORING_OP_WRITE}, output, 0, get_address(block), len(block))
+    ctypes.memmove(liburing.io_uring_get_sqe(ring), request, len(request))
+assert liburing.io_uring_submit(ring) == {WRITE_COUNT}
+input()
+"""
+
+
+@pytest.mark.skipif(not is_io_uring_available(), reason="io_uring is disabled")
+@pytest.mark.parametrize("kind", ["flock", "posix"])
+def test_asynchronous_writes_of_a_killed_holder_precede_its_unlock(cluster, kind):
+    first, second = cluster.mount(), cluster.mount()
+    source = f"take_lock(descriptor, '{kind}'); output = os.open(sys.argv[1], os.O_WRONLY | os.O_DSYNC)"
+    with open_descriptor(second / "file", os.O_RDWR) as descriptor:
+        with kill_during_call(cluster, "storage", first / "file", source, SUBMIT_WRITES):
+            pass
+        take_lock(descriptor, kind)
+        os.pwrite(descriptor, b"next", 0)
+        os.fsync(descriptor)
+        (first / "file").chmod(0o600)
+        time.sleep(1)  # A late write would be saved.
+        assert os.pread(descriptor, 4, 0) == b"next"

@@ -1,0 +1,110 @@
+"""Each way of giving up a lock saves first, and no client sees the lock afterwards."""
+
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+import struct
+import threading
+
+import pytest
+from harness import COMMAND_TIMEOUT_S
+from lock_support import LOCK_KINDS, SCRIPT_PREFIX, take_lock, try_lock
+from mount_support import expect_error, mount_in_foreground, open_descriptor, pause_processes, start_python
+
+OPEN_FLAGS = os.O_RDWR | os.O_CREAT
+
+
+@contextlib.contextmanager
+def pause_storage_briefly(cluster, duration_s):
+    with contextlib.ExitStack() as pause:
+        pause.enter_context(pause_processes(cluster.list_nodes()["storage-0"]["pid"]))
+        timer = threading.Timer(duration_s, pause.close)
+        timer.start()
+        try:
+            yield
+        finally:
+            timer.join()
+
+
+def test_refused_flock_upgrade_saves_first(directories):
+    with (open_descriptor(directories[0] / "lock", OPEN_FLAGS) as first,
+          open_descriptor(directories[1] / "lock", OPEN_FLAGS) as second,
+          open_descriptor(directories[0] / "log", OPEN_FLAGS | os.O_APPEND) as log):
+        for descriptor in (first, second):
+            fcntl.flock(descriptor, fcntl.LOCK_SH)
+        os.write(log, b"record")
+        assert not try_lock(first, "flock")
+        assert try_lock(second, "flock")
+        assert (directories[1] / "log").read_bytes() == b"record"
+
+
+def test_downgrade_takes_effect_although_its_save_fails(start_cluster):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    cluster.run("quota", "set", "ridge:/", "--bytes", "100K")
+    cluster.write_file("/file", b"saved")
+    first, second = cluster.mount(), cluster.mount()
+    holder = os.open(first / "file", os.O_RDWR)
+    with open_descriptor(second / "file", os.O_RDONLY) as reader:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        os.write(holder, bytes(200_000))
+        with expect_error(errno.EDQUOT):
+            fcntl.flock(holder, fcntl.LOCK_SH)
+        fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    with expect_error(errno.EDQUOT):
+        os.close(holder)
+
+
+def test_lock_test_does_not_report_the_lock_of_a_closed_file(directories):
+    request = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+    for directory in directories:
+        with open_descriptor(directory / "file", OPEN_FLAGS) as tester:
+            for _ in range(20):
+                with open_descriptor(directories[0] / "file", os.O_RDWR) as holder:
+                    take_lock(holder, "ofd")
+                assert struct.unpack_from("h", fcntl.fcntl(tester, fcntl.F_OFD_GETLK, request)) == (fcntl.F_UNLCK,)
+
+
+def test_flock_ends_with_its_close_beside_a_slow_save(start_cluster):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    cluster.write_file("/data", bytes(mmap.PAGESIZE))
+    first, second = cluster.mount(), cluster.mount()
+    with (open_descriptor(first / "data", os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping,
+          open_descriptor(second / "lock", OPEN_FLAGS) as contender):
+        holder = os.open(first / "lock", os.O_RDONLY)
+        take_lock(holder, "flock")
+        assert mapping[0] == 0
+        with pause_storage_briefly(cluster, duration_s=4):
+            mapping[0] = 1
+            os.close(holder)
+            assert try_lock(contender, "flock")
+
+
+@pytest.mark.parametrize("kind", LOCK_KINDS)
+def test_lock_request_waits_for_the_save_of_a_killed_holder(start_cluster, kind):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    cluster.write_file("/file", b"old")
+    source = SCRIPT_PREFIX + (f"descriptor = os.open(sys.argv[1], os.O_RDWR); take_lock(descriptor, '{kind}');"
+                              "print('locked'); input(); print(os.write(descriptor, b'new')); input()")
+    with (open_descriptor(cluster.mount() / "file", os.O_RDWR) as contender,
+          start_python(source, cluster.mount() / "file") as holder):
+        assert holder.stdout.readline() == "locked\n"
+        with pause_storage_briefly(cluster, duration_s=0.5):
+            print(file=holder.stdin, flush=True)
+            assert holder.stdout.readline() == "3\n"
+            holder.kill()
+            holder.wait(COMMAND_TIMEOUT_S)
+            assert try_lock(contender, kind)
+        assert os.pread(contender, 3, 0) == b"new"
+
+
+@pytest.mark.slow
+def test_close_after_a_lost_posix_lock_succeeds_without_writes(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    mount_process = mount_in_foreground(cluster, mount_point)
+    with (open_descriptor(cluster.mount() / "lock", OPEN_FLAGS) as next_holder,
+          open_descriptor(mount_point / "lock", os.O_RDWR) as holder):
+        take_lock(holder, "posix")
+        with pause_processes(mount_process.pid):
+            take_lock(next_holder, "posix")
