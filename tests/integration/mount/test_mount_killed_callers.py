@@ -7,7 +7,7 @@ import time
 
 import pytest
 from harness import COMMAND_TIMEOUT_S
-from kernel_reads import is_io_uring_available
+from kernel_reads import RING_SIZE, is_io_uring_available
 from lock_support import SCRIPT_PREFIX, take_lock
 from mount_support import mount_in_foreground, open_descriptor, pause_processes, requires_root, start_python
 
@@ -94,11 +94,12 @@ def test_killed_truncation_leaves_no_old_pages(cluster):
 WRITE_COUNT = 64
 # The mount runs these writes one at a time, and saves each.
 SUBMIT_WRITES = f"""
-from kernel_reads import RING_SIZE, get_address, liburing
-block, ring = bytearray(b"dead"), ctypes.create_string_buffer(RING_SIZE)
+liburing = ctypes.CDLL("liburing.so.2")
+liburing.io_uring_get_sqe.restype = ctypes.c_void_p
+block, ring = ctypes.create_string_buffer(b"dead"), ctypes.create_string_buffer({RING_SIZE})
 assert liburing.io_uring_queue_init({WRITE_COUNT}, ring, 0) == 0
 for _ in range({WRITE_COUNT}):
-    request = struct.pack("=B3xiQQI36x", {IORING_OP_WRITE}, output, 0, get_address(block), len(block))
+    request = struct.pack("=B3xiQQI36x", {IORING_OP_WRITE}, output, 0, ctypes.addressof(block), 4)
     ctypes.memmove(liburing.io_uring_get_sqe(ring), request, len(request))
 assert liburing.io_uring_submit(ring) == {WRITE_COUNT}
 input()
