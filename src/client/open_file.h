@@ -36,8 +36,8 @@ Status check_append_size(uint64_t size);
 
 // The call that a sync is for. Each covers the writes of all handles since the last one that succeeded.
 enum class SyncKind : uint8_t {
-  kSync,   // Also covers the handle's writes since its last successful kSync.
-  kClose,  // The same, but it leaves them to the next too: it may be for a child's copy of the descriptor.
+  kSync,      // Also covers the handle's writes since its last successful kSync.
+  kClose,     // The same, but it leaves them to the next too: it may be for a child's copy of the descriptor.
   kImplicit,  // An unlock, or a save that the mount begins. It leaves those writes to the next kSync.
 };
 

@@ -146,8 +146,8 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
   inspector.set_device_id(identity.device_id);
   inspector.set_reply_flusher([&session] { session.flush_replies(); });
   LockInheritance inheritance(client.get_shard_caller(), identity.location_id,
-                                    std::bind_front(may_mount_be_in_use, identity),
-                                    std::bind_front(save_all_changes, std::ref(context)));
+                              std::bind_front(may_mount_be_in_use, identity),
+                              std::bind_front(save_all_changes, std::ref(context)));
   context.update_inherited_locks = std::bind_front(&LockInheritance::update_holders, &inheritance);
   context.locks.set_acquisition_handler([&lock_threads, &options, identity](ShardId shard_id) {
     return lock_threads.run(std::bind_front(notify_next_mount, identity, options.mount_point, shard_id));

@@ -50,8 +50,9 @@ Status notify_next_mount(const MountIdentity& own_mount, const std::string& moun
   return run_on_isolated_thread([&]() -> Status {
     // Any other error means that no running mount of this store is there.
     if (::getxattr(mount_point.c_str(), name.c_str(), nullptr, 0) >= 0 || errno != EIO) return {};
-    return make_error(ErrorCode::kUnreachable, "the next mount at {} cannot list the locks on metadata shard {}",
-                      mount_point, shard_id);
+    return make_error(ErrorCode::kUnreachable,
+                      "the next mount at {} cannot list the locks on metadata shard {}", mount_point,
+                      shard_id);
   });
 }
 

@@ -76,8 +76,8 @@ class Dispatcher {
   template <typename... Parameters>
   void start_unchecked_request(const KernelRequest& request, Task<Status> (*handler)(Request&, Parameters...),
                                std::type_identity_t<Parameters>... arguments) {
-    context_.requests.spawn(
-        run_request(context_, request, LimitClass::kExempt, /*is_mandatory=*/true, handler, std::move(arguments)...));
+    context_.requests.spawn(run_request(context_, request, LimitClass::kExempt, /*is_mandatory=*/true,
+                                        handler, std::move(arguments)...));
   }
 
   // The same for all other requests. It refuses a caller outside the mount's PID namespace. All of those have
@@ -88,7 +88,8 @@ class Dispatcher {
                      Task<Status> (*handler)(Request&, Parameters...),
                      std::type_identity_t<Parameters>... arguments) {
     if (request.thread_id == 0) return refuse_foreign_caller(request);
-    context_.requests.spawn(run_request(context_, request, limit_class, /*is_mandatory=*/false, handler, std::move(arguments)...));
+    context_.requests.spawn(run_request(context_, request, limit_class, /*is_mandatory=*/false, handler,
+                                        std::move(arguments)...));
   }
 
   template <typename... Parameters>

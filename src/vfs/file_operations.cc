@@ -149,14 +149,16 @@ Task<Status> buffer_bytes(const Request& request, FileHandle& handle, WriteKind 
       std::bind_front(fetch_size, std::ref(request.get_client()), handle.file.get_inode_id()));
 }
 
-// Returns the save that must precede the reply to a change of `byte_count` bytes. The kernel sends no fsync on a
-// file with direct I/O. A program that ignores the result of close(2) gets EDQUOT and ENOSPC only from here.
+// Returns the save that must precede the reply to a change of `byte_count` bytes. The kernel sends no fsync
+// on a file with direct I/O. A program that ignores the result of close(2) gets EDQUOT and ENOSPC only from
+// here.
 std::optional<SyncKind> choose_save(const FileHandle& handle, bool is_synchronous, uint64_t byte_count) {
   if (is_synchronous) return SyncKind::kSync;
   return handle.file.is_save_likely_to_fail(byte_count) ? std::optional(SyncKind::kImplicit) : std::nullopt;
 }
 
-// Other clients' changes recall no append without a lease. Its late save could follow a truncation and a chmod.
+// Other clients' changes recall no append without a lease. Its late save could follow a truncation and a
+// chmod.
 bool may_disclose_append(const OpenFile& file) {
   return file.has_unleased_changes() &&
          may_add_readers(get_permissions(file.get_cached_attributes()), {.mode = S_IRGRP | S_IROTH});
@@ -185,7 +187,8 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, FileInfo info, Wr
   const ByteRange changed_range = is_append(kind) ? ByteRange{old_size, old_size + data.size()} : range;
   RIDGE_CO_TRY(
       co_await context.page_cache.run_extensible_write(inode_id, changed_range, old_size, std::move(change)));
-  std::optional<SyncKind> save = is_continued ? std::nullopt : choose_save(handle, is_synchronous, range.size());
+  std::optional<SyncKind> save =
+      is_continued ? std::nullopt : choose_save(handle, is_synchronous, range.size());
   if (!save && is_initialization) save = SyncKind::kImplicit;
   if (save) {
     RIDGE_CO_TRY(co_await request.run_until_abandoned(handle.file.sync({*save})));
@@ -203,8 +206,8 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, FileInfo info, Wr
 
 // A write at the end of the file needs no flags. One over other bytes is refused without them: a repeated
 // append then starts at the new size, and a repeated overwrite at no possible size.
-Task<Status> write_at_possible_size(Request& request, FileHandle& handle, FileInfo info, DirectTransfer transfer,
-                                    Bytes data) {
+Task<Status> write_at_possible_size(Request& request, FileHandle& handle, FileInfo info,
+                                    DirectTransfer transfer, Bytes data) {
   MountContext& context = request.get_context();
   const uint64_t offset = transfer.offset;
   const auto write = [&](WriteKind kind) { return write_bytes(request, handle, info, kind, offset, data); };
@@ -426,7 +429,8 @@ Task<Status> save_descriptor(Request& request, FileHandle& handle, SyncCall call
   co_await handle.initial_refresh.join();
   if (handle.save_batcher != nullptr) co_await save_in_batch(request, handle);
   // The kernel has just written the dirty pages back, through a writable handle.
-  if (!handle.file.is_writable() && !request.get_context().page_cache.has_written_pages(handle.leased_inode_id))
+  if (!handle.file.is_writable() &&
+      !request.get_context().page_cache.has_written_pages(handle.leased_inode_id))
     co_return {};
   co_return co_await report_save(request, handle, save_on_close(handle.file, call));
 }

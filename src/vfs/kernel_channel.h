@@ -29,7 +29,7 @@ struct KernelRequest {
   pid_t thread_id = 0;  // Zero without a caller, and for a caller in another PID namespace.
   uint32_t user_id = 0;
   uint32_t group_id = 0;
-  uint32_t umask = 0;  // Only in a request that creates an inode.
+  uint32_t umask = 0;      // Only in a request that creates an inode.
   uint64_t writer_id = 0;  // The lock owner of a write.
 };
 

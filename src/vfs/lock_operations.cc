@@ -225,7 +225,9 @@ Task<Status> close_descriptor(Request& request, FileHandle& handle, uint64_t han
   MountContext& context = request.get_context();
   const InodeId inode_id = handle.leased_inode_id;
   const FileLock lock{.owner_id = owner_id};
-  const auto has_posix_lock = [&] { return context.locks.get_held_mode(inode_id, lock) != LockMode::kUnlocked; };
+  const auto has_posix_lock = [&] {
+    return context.locks.get_held_mode(inode_id, lock) != LockMode::kUnlocked;
+  };
   if (context.running_writes.has_request(owner_id))
     context.background_tasks.spawn(wait_for_owner_writes(context, owner_id));
   CloseAnnouncement announcement(request, inode_id);
@@ -237,10 +239,11 @@ Task<Status> close_descriptor(Request& request, FileHandle& handle, uint64_t han
   request.mark_as_lock_change(/*is_lock_wait=*/false);
   if (has_posix_lock()) {
     Status save_status;
-    const Status unlock_status =
-        co_await save_and_release(context, handle.file, context.locks.unlock_range(inode_id, lock), save_status);
+    const Status unlock_status = co_await save_and_release(
+        context, handle.file, context.locks.unlock_range(inode_id, lock), save_status);
     // The loss of the lock concerns only the writes that it has kept from being saved.
-    if (status) status = unlock_status || unlock_status.has_error_code(ErrorCode::kIo) ? save_status : unlock_status;
+    if (status)
+      status = unlock_status || unlock_status.has_error_code(ErrorCode::kIo) ? save_status : unlock_status;
   } else if (context.locks.has_owner(inode_id, lock)) {
     context.background_tasks.spawn(unlock_in_background(context.locks, inode_id, lock));
   }
@@ -264,8 +267,8 @@ Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t 
     context.unlock_finished.notify_all();
   };
   Status save_status;  // A failed save flags the file.
-  const Status status =
-      co_await save_and_release(context, handle.file, context.locks.unlock_handle(inode_id, handle_id), save_status);
+  const Status status = co_await save_and_release(
+      context, handle.file, context.locks.unlock_handle(inode_id, handle_id), save_status);
   if (!status) spdlog::warn("the unlock of inode {} failed: {}", inode_id, status.error().message);
 }
 

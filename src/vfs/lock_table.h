@@ -20,7 +20,8 @@ class LockTable {
  public:
   explicit LockTable(NamespaceClient& names) : names_(names) {}
 
-  // `handler` runs after each acquisition, with the lock's shard. If it fails with kUnreachable, so does that.
+  // `handler` runs after each acquisition, with the lock's shard. If it fails with kUnreachable, so does
+  // that.
   void set_acquisition_handler(std::function<Task<Status>(ShardId)> handler) {
     acquisition_handler_ = std::move(handler);
   }

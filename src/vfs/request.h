@@ -12,18 +12,18 @@ enum class LimitClass : uint8_t { kExempt, kOperation, kTransfer };
 
 // One request of the kernel. It sends exactly one reply.
 //
-// A signal that ends the caller's process also ends its wait, and the kernel then drops its locks and releases
-// its files (journal/710-abandoned-requests.md). A handler that changes nothing is cancelled before that, so
-// it must be safe to cancel. Any other handler runs on, and its reply is dropped. Until it has ended, the mount
-// keeps its file open and releases no lock. It starts no change in run_until_abandoned().
+// A signal that ends the caller's process also ends its wait, and the kernel then drops its locks and
+// releases its files (journal/710-abandoned-requests.md). A handler that changes nothing is cancelled before
+// that, so it must be safe to cancel. Any other handler runs on, and its reply is dropped. Until it has
+// ended, the mount keeps its file open and releases no lock. It starts no change in run_until_abandoned().
 class Request final : private InterruptHandler {
  public:
   Request(MountContext& context, const KernelRequest& request);
   Request(const Request&) = delete;
   ~Request();
 
-  // Runs `handler`, which calls wait_for_admission() first and finish() last. With `is_mandatory`, it also runs
-  // for a caller that is being killed.
+  // Runs `handler`, which calls wait_for_admission() first and finish() last. With `is_mandatory`, it also
+  // runs for a caller that is being killed.
   Task<> run_handler(Task<> handler, bool is_mandatory);
   // Waits for the caps of the caller's user and job, and for earlier requests that this one depends on.
   Task<> wait_for_admission(LimitClass limit_class);
@@ -103,8 +103,8 @@ class Request final : private InterruptHandler {
   // EFAULT or SIGBUS.
   void mark_as_page_fault() { kind_ = Kind::kKillable; }
   // For a change of a file's bytes or attributes. If it is abandoned, the kernel's pages and size are updated
-  // after the handler. The task ends when that is done for all earlier changes of the file, as if their callers
-  // had kept the inode's lock.
+  // after the handler. The task ends when that is done for all earlier changes of the file, as if their
+  // callers had kept the inode's lock.
   Task<> begin_file_change(InodeId inode_id);
   // For a request that only takes or releases locks from now on. With `is_lock_wait`, any signal ends the
   // wait.
@@ -182,7 +182,8 @@ Task<> finish_deferred_create(Client& client, Argument& argument) {
 }
 
 template <typename... Parameters>
-Task<> call_handler(Request& request, LimitClass limit_class, Task<Status> (*handler)(Request&, Parameters...),
+Task<> call_handler(Request& request, LimitClass limit_class,
+                    Task<Status> (*handler)(Request&, Parameters...),
                     std::type_identity_t<Parameters>&... arguments) {
   co_await request.wait_for_admission(limit_class);
   if (request.get_context().defers_creates)

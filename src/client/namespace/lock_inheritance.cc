@@ -61,7 +61,8 @@ Task<Status> LockInheritance::update_holders(ShardId shard_id) {
     if (follower.served_count >= request_number) co_return {};
   }
   co_return make_error(ErrorCode::kUnreachable,
-                       "metadata shard {} has not listed the locks of the earlier mounts at this path", shard_id);
+                       "metadata shard {} has not listed the locks of the earlier mounts at this path",
+                       shard_id);
 }
 
 // After a lazy unmount, the earlier mount still runs and releases its locks.

@@ -341,7 +341,8 @@ Task<> FileLocks::wait_for_offers(const SetLockRequest& request) {
     update_queue(request.inode_id, *queue);
     const HeldLock lock{request.header.session_id, request.lock};
     const auto offer = queue->find_conflicting_offer(lock);
-    if (offer == nullptr || has_conflict(request.inode_id, lock) || !co_await offer->state_changed.wait_until(deadline))
+    if (offer == nullptr || has_conflict(request.inode_id, lock) ||
+        !co_await offer->state_changed.wait_until(deadline))
       break;
   }
 }

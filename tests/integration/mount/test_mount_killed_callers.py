@@ -69,17 +69,17 @@ def test_mount_survives_the_release_of_the_file(cluster, mount_point, role, firs
 
 
 def test_killed_page_fault_does_not_undo_a_later_store(cluster):
-    path = cluster.mount() / "file"
+    path, other_path = cluster.mount() / "file", cluster.mount() / "file"
     with open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
         with kill_during_call(cluster, "storage", path, MAP, "mapping[0]"):
-            # The write buffer then has all pages, so the faults need no server.
-            for byte in b"12":
-                os.pwrite(descriptor, bytes([byte]) * 2 * PAGE_SIZE, 0)
-                assert mapping[0] == byte
-        os.fsync(descriptor)
+            # A hole needs no storage server.
+            for size in (0, 2 * PAGE_SIZE):
+                os.truncate(other_path, size)
+            assert mapping[0] == 0
+        time.sleep(0.5)  # The earlier bytes would arrive.
         mapping[0] = ord("x")
         mapping.flush()
-    assert cluster.read_file("/file")[:2] == b"x2"
+    assert cluster.read_file("/file")[:2] == b"x\0"
 
 
 def test_killed_truncation_leaves_no_old_pages(cluster):

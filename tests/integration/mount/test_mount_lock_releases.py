@@ -60,7 +60,7 @@ def test_lock_test_does_not_report_the_lock_of_a_closed_file(directories):
     request = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
     for directory in directories:
         with open_descriptor(directory / "file", OPEN_FLAGS) as tester:
-            for _ in range(20):
+            for _ in range(100):
                 with open_descriptor(directories[0] / "file", os.O_RDWR) as holder:
                     take_lock(holder, "ofd")
                 assert struct.unpack_from("h", fcntl.fcntl(tester, fcntl.F_OFD_GETLK, request)) == (fcntl.F_UNLCK,)

@@ -256,7 +256,7 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name,
                                     make_mount_mode_workload(scenario),
                                     make_mount_lease_workload(),
                                     make_mount_owner_workload(scenario),
- make_mount_kill_workload()};
+                                    make_mount_kill_workload()};
   const std::array<std::vector<size_t>, 5> index_sets = {{{0}, {0, 1, 3}, {2}, {2}, {0, 1, 2}}};
   const std::array<std::vector<size_t>, 4> lease_index_sets = {{{4}, {4}, {4}, {1}}};
   std::vector<MountWorkload*> workloads;

@@ -129,7 +129,8 @@ SIMULATION_TEST_F(LockFencing, NextMountCarriesTheFenceAfterTheShardsHaveForgott
       // Only expired holders are forgotten.
       if (index == kOtherMountCount / 2) co_await sleep_for(2 * ShardOptions().session_timeout);
       ShardCaller caller(connection);
-      RegisterLockHolderRequest request{.mount = {(kLocationId + index) * shard_count + to_integer(shard_id) - 1}};
+      RegisterLockHolderRequest request{
+          .mount = {(kLocationId + index) * shard_count + to_integer(shard_id) - 1}};
       CO_ASSERT_OK(co_await caller.send_mutation(shard_id, request));
     }
   }
