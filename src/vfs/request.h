@@ -174,20 +174,11 @@ class Request final : private InterruptHandler {
   TaskGroup interrupt_monitor_;
 };
 
-// A handler that names an inode needs it on its shard.
-template <typename Argument>
-Task<> finish_deferred_create(Client& client, Argument& argument) {
-  if constexpr (std::same_as<Argument, InodeId>) argument = co_await client.finish_create(argument);
-  co_return;
-}
-
 template <typename... Parameters>
 Task<> call_handler(Request& request, LimitClass limit_class,
                     Task<Status> (*handler)(Request&, Parameters...),
                     std::type_identity_t<Parameters>&... arguments) {
   co_await request.wait_for_admission(limit_class);
-  if (request.get_context().defers_creates)
-    (co_await finish_deferred_create(request.get_client(), arguments), ...);
   request.finish(co_await handler(request, std::move(arguments)...));
 }
 
