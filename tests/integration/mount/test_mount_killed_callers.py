@@ -9,7 +9,8 @@ import pytest
 from harness import COMMAND_TIMEOUT_S
 from kernel_reads import RING_SIZE, is_io_uring_available
 from lock_support import SCRIPT_PREFIX, take_lock
-from mount_support import mount_in_foreground, open_descriptor, pause_processes, requires_root, start_python
+from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range, mount_in_foreground,
+                           open_descriptor, pause_processes, requires_root, start_python)
 
 PAGE_SIZE = mmap.PAGESIZE
 IORING_OP_WRITE = 23
@@ -70,11 +71,11 @@ def test_mount_survives_the_release_of_the_file(cluster, mount_point, role, firs
 
 def test_killed_page_fault_does_not_undo_a_later_store(cluster):
     path, other_path = cluster.mount() / "file", cluster.mount() / "file"
-    with open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
+    with (open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping,
+          open_descriptor(other_path, os.O_RDWR) as other_descriptor):
         with kill_during_call(cluster, "storage", path, MAP, "mapping[0]"):
             # A hole needs no storage server.
-            for size in (0, 2 * PAGE_SIZE):
-                os.truncate(other_path, size)
+            allocate_range(other_descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 2 * PAGE_SIZE)
             assert mapping[0] == 0
         time.sleep(0.5)  # The earlier bytes would arrive.
         mapping[0] = ord("x")

@@ -63,7 +63,8 @@ def test_lock_test_does_not_report_the_lock_of_a_closed_file(directories):
             for _ in range(100):
                 with open_descriptor(directories[0] / "file", os.O_RDWR) as holder:
                     take_lock(holder, "ofd")
-                assert struct.unpack_from("h", fcntl.fcntl(tester, fcntl.F_OFD_GETLK, request)) == (fcntl.F_UNLCK,)
+                reply = fcntl.fcntl(tester, fcntl.F_OFD_GETLK, request)
+                assert struct.unpack_from("h", reply) == (fcntl.F_UNLCK,)
 
 
 def test_flock_ends_with_its_close_beside_a_slow_save(start_cluster):
@@ -85,7 +86,8 @@ def test_flock_ends_with_its_close_beside_a_slow_save(start_cluster):
 def test_lock_request_waits_for_the_save_of_a_killed_holder(start_cluster, kind):
     cluster = start_cluster(storage_count=1, has_trash=True)
     cluster.write_file("/file", b"old")
-    source = SCRIPT_PREFIX + (f"descriptor = os.open(sys.argv[1], os.O_RDWR); take_lock(descriptor, '{kind}');"
+    source = SCRIPT_PREFIX + ("descriptor = os.open(sys.argv[1], os.O_RDWR);"
+                              f"take_lock(descriptor, '{kind}');"
                               "print('locked'); input(); print(os.write(descriptor, b'new')); input()")
     with (open_descriptor(cluster.mount() / "file", os.O_RDWR) as contender,
           start_python(source, cluster.mount() / "file") as holder):

@@ -110,7 +110,8 @@ def test_lock_of_a_detached_mount_fences_the_next_one(start_cluster, mount_point
     mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
     with contextlib.ExitStack() as stack:
         holder = start_holder(stack, mount_point, f"descriptor = open_lock_file(); {first_source}",
-                              f"lock_file(descriptor); print('locked'); input(); os.chdir(sys.argv[1]); {WRITE}")
+                              "lock_file(descriptor); print('locked'); input();"
+                              f"os.chdir(sys.argv[1]); {WRITE}")
         run_program("fusermount3", "-u", "-z", mount_point)
         mount_in_foreground(cluster, mount_point)
         (mount_point / "unlocked").mkdir()
