@@ -8,6 +8,6 @@ Found by a model-run check of the released programs.
 
 **Fix.** Reads are [cancelled](../710-abandoned-requests.md), and a release keeps the state until the other handlers of the file have ended.
 
-**Test.** `test_mount_survives_the_release_of_the_file`, and `simulation_killed_callers`.
+**Test.** `test_mount_survives_the_release_of_the_file`, `simulation_killed_callers`, and the planted bug `page-read-outlives-caller`.
 
 **Cost.** The file stays open on its shard for that time.

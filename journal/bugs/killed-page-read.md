@@ -8,6 +8,6 @@ Found by a model-run check of the released programs.
 
 **Fix.** The handler is [cancelled](../710-abandoned-requests.md) before the reply.
 
-**Test.** `test_killed_page_fault_does_not_undo_a_later_store`, and the planted bug `page-read-outlives-caller`.
+**Test.** `test_killed_page_fault_does_not_undo_a_later_store`.
 
 **Cost.** None.

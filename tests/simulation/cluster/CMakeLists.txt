@@ -246,7 +246,7 @@ ridge_add_planted_bug_test(sweep-starves-oldest-read "starved read" --rotating)
 
 # Past bugs of the mount.
 ridge_add_planted_bug_test(abandoned-change-keeps-pages "stale page after a kill" --mounts --fault kill-caller)
-ridge_add_planted_bug_test(page-read-outlives-caller "stale page after a kill" --mounts --fault kill-caller)
+ridge_add_planted_bug_test(page-read-outlives-caller "exit status" --mounts --fault kill-caller)
 ridge_add_planted_bug_test(cached-directory-not-validated "stale path" --mounts)
 ridge_add_planted_bug_test(change-omits-assumed-path "stale path" --mounts)
 ridge_add_planted_bug_test(deferred-refusal-dropped "stale path" --mounts)

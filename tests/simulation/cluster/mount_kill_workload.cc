@@ -60,6 +60,14 @@ Task<Status> run_killed_thread(kernel::Kernel& kernel, const std::string& name) 
   co_return {};
 }
 
+// A mount that may not inspect the call refuses an overwrite that could be an append.
+Task<Status> write_at_start(Thread& thread, const File& file, std::string bytes) {
+  while (true) {
+    const Status status = co_await thread.pwrite(file, 0, bytes);
+    if (!status.has_error_code(ErrorCode::kInterrupted)) co_return status;
+  }
+}
+
 Task<Status> check_mapped_byte(Thread& thread, const File& file, uint64_t offset) {
   RIDGE_CO_ASSIGN(const std::optional<char> byte, co_await thread.load_mapped_byte(file, offset));
   RIDGE_CO_ASSIGN(const std::string bytes, co_await thread.pread(file, offset, 1));
@@ -75,7 +83,7 @@ Task<Status> check_file(Thread& thread, const File& file) {
     RIDGE_CO_TRY(co_await check_mapped_byte(thread, file, page_size));
   }
   for (const char byte : {'a', 'b'}) {
-    RIDGE_CO_TRY(co_await thread.pwrite(file, 0, std::string(page_size, byte)));
+    RIDGE_CO_TRY(co_await write_at_start(thread, file, std::string(page_size, byte)));
     RIDGE_CO_TRY(co_await check_mapped_byte(thread, file, 0));
   }
   co_return {};
@@ -95,7 +103,7 @@ class KilledCallerWorkload final : public MountWorkload {
   Task<Status> run_round(Thread& thread) {
     const std::string name = fmt::format("killed-{}", name_count_++);
     RIDGE_CO_ASSIGN(File file, co_await thread.open(name, O_RDWR | O_CREAT));
-    Status status = co_await thread.pwrite(file, 0, std::string(get_file_size(), 'x'));
+    Status status = co_await write_at_start(thread, file, std::string(get_file_size(), 'x'));
     if (status) status = co_await thread.fsync(file);
     // The killed thread then has the file's last descriptor.
     if (status && draw_boolean(0.3)) {
