@@ -4,10 +4,6 @@
 #include <sys/prctl.h>
 #include <unistd.h>
 
-#ifdef __x86_64__
-#include <cpuid.h>
-#endif
-
 #include <algorithm>
 #include <array>
 #include <latch>
@@ -61,6 +57,7 @@ constexpr auto kFuseOptions =
 constexpr Duration kInheritanceTimeout = 2s;
 constexpr size_t kMaxNotificationThreadCount = 64;
 constexpr size_t kMaxRefreshThreadCount = 16;
+constexpr size_t kMaxLockThreadCount = 2;
 // The jobs of these pools wait for the event loop.
 constexpr ThreadPoolOptions kHelperPoolOptions{.idle_timeout = 500ms, .may_run_on_caller = false};
 // The reply threads, and a few in each pool with their isolated threads.
@@ -69,20 +66,6 @@ constexpr size_t kMinThreadCount = 24;
 bool is_ignored_option(std::string_view name) {
   return std::ranges::count(kIgnoredOptions, name) > 0 || name.starts_with("x-") || name.starts_with("X-") ||
          name.starts_with("comment=") || name.starts_with("user=");
-}
-
-// A hypervisor can freeze a guest together with all of its clocks. Only x86 has a flag for it.
-bool is_known_to_lack_hypervisor() {
-#ifdef __x86_64__
-  constexpr unsigned kHypervisorFlag = 1U << 31;
-  unsigned eax = 0;
-  unsigned ebx = 0;
-  unsigned ecx = 0;
-  unsigned edx = 0;
-  return __get_cpuid(1, &eax, &ebx, &ecx, &edx) != 0 && (ecx & kHypervisorFlag) == 0;
-#else
-  return false;
-#endif
 }
 
 Status check_thread_limit() {
@@ -114,6 +97,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
   RIDGE_CO_TRY(check_thread_limit());
   ThreadPool refresh_threads(kMaxRefreshThreadCount, kHelperPoolOptions);
   ThreadPool notification_threads(kMaxNotificationThreadCount, kHelperPoolOptions);
+  ThreadPool lock_threads(kMaxLockThreadCount, kHelperPoolOptions);
   ProcInspector inspector(notification_threads);
   // The session outlives the context, whose cancelled requests reply through it.
   FuseSession session;
@@ -131,7 +115,6 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
   Dispatcher dispatcher(context);
   if (options.uses_directory_aliases) context.directory_nodes.enable_aliases();
   if (!options.uses_kernel_timeouts) context.kernel_leases.disable_timeouts();
-  if (options.client.defers_creates) context.enable_deferred_creates();
   Event initialized;
   Event stopped;
   const std::function<void()> report_initialized = [&initialized] { initialized.set(); };
@@ -143,9 +126,13 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
   client.get_namespace().set_mount_identity(identity);
   inspector.set_device_id(identity.device_id);
   inspector.set_reply_flusher([&session] { session.flush_replies(); });
-  const LockInheritance inheritance(client.get_shard_caller(), identity.location_id,
-                                    std::bind_front(may_mount_be_in_use, identity),
-                                    std::bind_front(save_all_changes, std::ref(context)));
+  LockInheritance inheritance(client.get_shard_caller(), identity.location_id,
+                              std::bind_front(may_mount_be_in_use, identity),
+                              std::bind_front(save_all_changes, std::ref(context)));
+  context.update_inherited_locks = std::bind_front(&LockInheritance::update_holders, &inheritance);
+  context.locks.set_acquisition_handler([&lock_threads, &options, identity](ShardId shard_id) {
+    return lock_threads.run(std::bind_front(notify_next_mount, identity, options.mount_point, shard_id));
+  });
   // Later, only changes wait for a shard that has not answered.
   std::ignore =
       co_await client.get_shard_caller().get_lock_fences().wait_for_inherited_holders(kInheritanceTimeout);
@@ -167,11 +154,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
 Status apply_mount_options(const std::vector<std::string>& names, MountOptions& options) {
   const bool can_assert_users = options.client.connection.key.identity.role != Role::kUser;
   bool allows_other_users = ::geteuid() == 0 && can_assert_users;
-  // The kernel's timeouts stop while the host is suspended, so only an option turns them on.
-  const bool asks_for_leases =
-      std::ranges::count(names, "leases") + std::ranges::count(names, "deferred_creates") > 0;
-  options.client.uses_leases = asks_for_leases || is_known_to_lack_hypervisor();
-  options.uses_kernel_timeouts = asks_for_leases;
+  options.client.uses_leases = false;
   options.client.connection.load_owner.reset();  // LoadRecorder counts for the calling processes instead.
   for (const std::string& name : names) {
     if (name == "allow_other" || name == "noallow_other") {
@@ -183,7 +166,7 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
     } else if (name == "nopolling") {
       options.uses_polling = false;
     } else if (name == "deferred_creates") {
-      options.client.defers_creates = true;
+      options.client.uses_leases = true;  // An option of 0.5.0, which implied `leases`.
     } else if (name == "parallel_renames") {
       options.uses_directory_aliases = true;
     } else if (std::ranges::count(kFuseOptions, name) > 0) {
@@ -191,7 +174,7 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
     } else if (!is_ignored_option(name) && std::ranges::count(names, "sloppy") == 0) {
       return make_error(ErrorCode::kInvalidArgument,
                         "unknown mount option '{}'; the options are allow_other, noallow_other, leases, "
-                        "noleases, notimeouts, nopolling, deferred_creates, parallel_renames, {}",
+                        "noleases, notimeouts, nopolling, parallel_renames, {}",
                         name, fmt::join(kFuseOptions, ", "));
     }
   }

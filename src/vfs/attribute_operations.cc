@@ -1,3 +1,5 @@
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <sys/xattr.h>
 
@@ -255,6 +257,8 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
   if ((change.modification_time || change.mode || change.group_id) && !change.size)
     co_await context.page_cache.write_back_pages(inode_id);
   const auto tracking = context.page_cache.track_locked_request(inode_id);
+  co_await request.begin_file_change(inode_id);
+  RIDGE_CO_TRY(request.check_not_abandoned());
   ForcedSizeTracker::Scope scope(context.page_cache.get_forced_sizes(), inode_id);
   const OwnerWatcher::Setattr setattr{request.get_node_id(), request.get_thread_id(),
                                       request.get_directory_record_count(),
@@ -391,6 +395,13 @@ Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string nam
         request, queries.open_channel(inode_id, request.get_user_id(), request.get_thread_id()), capacity);
     co_return {};
   }
+  uint32_t shard = 0;
+  if (absl::string_view argument = name;
+      absl::ConsumePrefix(&argument, kInheritanceQueryPrefix) && absl::SimpleAtoi(argument, &shard)) {
+    RIDGE_CO_TRY(co_await request.get_context().update_inherited_locks(ShardId{shard}));
+    reply_with_xattr_bytes(request, "", capacity);
+    co_return {};
+  }
   if (name.starts_with(kQueryPrefix) || name == kLocationQuery) {
     std::string reply;
     RIDGE_CO_TRY(co_await request.run_until_interrupted(request.get_context().queries.answer_query(
@@ -475,13 +486,6 @@ Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope,
 }
 
 void Dispatcher::start_getattr(const KernelRequest& request, bool has_handle) {
-  // Stream libraries call fstat(2) before their first write.
-  if (const auto attributes = context_.client.find_deferred_attributes(InodeId{request.node_id})) {
-    // Only the reply to the create has given the kernel this inode, so that reply has been applied.
-    context_.page_cache.get_forced_sizes().record_locked_request(InodeId{request.node_id});
-    context_.channel.send_attributes(request.handle, *attributes);
-    return;
-  }
   // stat(2) names no handle, and lseek(2) does.
   start_request(request, handle_getattr, to_inode_id(request.node_id), has_handle);
 }

@@ -31,6 +31,7 @@
 #include "vfs/query_service.h"
 #include "vfs/rename_cycles.h"
 #include "vfs/rename_races.h"
+#include "vfs/request_set.h"
 #include "vfs/special_inode_table.h"
 #include "vfs/step_batcher.h"
 #include "vfs/stream_detector.h"
@@ -41,7 +42,7 @@ namespace ridge {
 // For an open by the InodeRefresher. HandleTable starts at 1.
 inline constexpr uint64_t kNoHandleId = 0;
 
-// The open files or directories of the kernel. A request that outlives the release shares its handle.
+// The open files or directories of the kernel.
 template <typename Handle>
 class HandleTable {
  public:
@@ -70,7 +71,7 @@ struct FileHandle {
   bool is_synchronous = false;
   bool may_have_lost_lock = false;  // The mount had a lost lock at the last close of a descriptor.
   pid_t opening_thread_id = 0;
-  InodeId leased_inode_id{};      // The id of `file` changes if a deferred create finds its name taken.
+  InodeId leased_inode_id{};      // That of `file`.
   bool has_failed_write = false;  // True if a write has failed, and no truncation has followed.
   IncompleteAppend incomplete_append;
   Semaphore write_mutex{1};  // The kernel sends all requests of one asynchronous write at once.
@@ -120,11 +121,6 @@ struct PrivateMountState {
 
 // The state of a mount.
 struct MountContext {
-  void enable_deferred_creates() {
-    defers_creates = true;
-    if (client.get_namespace().get_leases().is_enabled()) walks.disable();
-  }
-
   Client& client;
   KernelChannel& channel;
   KernelCache& kernel_cache;
@@ -151,7 +147,6 @@ struct MountContext {
   LookupOpens lookup_opens;
   // That of each thread's FUSE_CREATE, until the getattr that follows it.
   BoundedCache<pid_t, std::weak_ptr<FileHandle>> created_handles;
-  bool defers_creates = false;
   StreamDetector read_streams;
   HandleTable<FileHandle> files;
   // The writable ones whose open(2) may still send its truncation: an inode, the opening thread and a handle
@@ -162,10 +157,12 @@ struct MountContext {
   // When each thread last read the start of a file.
   BoundedCache<pid_t, TimePoint> file_read_times;
   LockTable locks{client.get_namespace()};
-  // One for each change that is still running although its caller was killed. It is set when the change ends.
-  std::vector<std::shared_ptr<Event>> abandoned_changes;
-  // The nodes of the abandoned requests that may still release a lock. `unlock_finished` reports changes.
-  absl::btree_multiset<NodeId> abandoned_node_ids;
+  std::function<Task<Status>(ShardId)> update_inherited_locks;  // LockInheritance::update_holders().
+  // The handlers that are still running although their callers have stopped waiting, by node.
+  RequestSet abandoned_requests;
+  RequestSet abandoned_file_changes;  // Those of them that change a file, by inode.
+  RequestSet unfinished_changes;      // The changes of callers that may have ended. Unlocks wait for them.
+  RequestSet running_writes;          // By lock owner.
   // The files whose locks a close is releasing.
   absl::btree_multiset<InodeId> unlocking_inode_ids;
   size_t lost_lock_release_count = 0;  // Those of them with FileHandle::may_have_lost_lock.

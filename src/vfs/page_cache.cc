@@ -45,9 +45,7 @@ PageCache::~PageCache() { client_.set_discard_handler(nullptr); }
 Task<Result<bool>> PageCache::add_file(const OpenFile& file, uint64_t recall_count_before_open,
                                        pid_t thread_id, bool is_read_write) {
   const InodeId inode_id = file.get_inode_id();
-  const WriteAccess access = !file.is_writable()                          ? WriteAccess::kNone
-                             : client_.find_deferred_attributes(inode_id) ? WriteAccess::kDeferredCreate
-                                                                          : WriteAccess::kWrite;
+  const WriteAccess access = file.is_writable() ? WriteAccess::kWrite : WriteAccess::kNone;
   RIDGE_CO_ASSIGN(const bool has_changed,
                   co_await leases_.add_file(file.get_cached_attributes(), recall_count_before_open, access,
                                             file.get_open_lease()));
@@ -603,6 +601,16 @@ Task<> PageCache::invalidate_discarded_pages(InodeId inode_id) {
   co_await refreshed->wait_until(get_time() + kRefreshTimeout);
   --file->discard_count;
   file->discard_finished.notify_all();
+}
+
+Task<> PageCache::handle_unreported_change(InodeId inode_id) {
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
+  if (!file) co_return;
+  // The handler may have assumed that the kernel raises its size.
+  file->add_possible_sizes({0, file->possible_sizes.front().end});
+  refresher_.mark_size_as_uncertain(inode_id);
+  co_await drop_pages(inode_id);
+  co_await refresh_size(inode_id);
 }
 
 Task<> PageCache::refresh_size_and_notify(InodeId inode_id, std::shared_ptr<Event> refreshed) {

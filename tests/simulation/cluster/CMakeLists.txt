@@ -42,6 +42,7 @@ add_test(NAME simulation_repair_order COMMAND ${simulate} --jobs 1 --seed-count 
 add_test(NAME simulation_rotating COMMAND ${simulate} --jobs 1 --seed-count 6 --rotating)
 add_test(NAME simulation_upgrade COMMAND ${simulate} --jobs 1 --seed-count 20 --upgrade)
 add_test(NAME simulation_mounts COMMAND ${simulate} --jobs 1 --seed-count 134 --mounts)
+add_test(NAME simulation_killed_callers COMMAND ${simulate} --jobs 1 --seed-count 40 --mounts --fault kill-caller)
 add_test(NAME simulation_mounts_replay COMMAND ${simulate} --jobs 1 --first-seed 101 --seed-count 20 --mounts --replay)
 # The directed workloads must pass without their planted bugs.
 foreach(name folds range-leases silent-open stale-mirror)
@@ -100,10 +101,8 @@ ridge_add_planted_bug_test(chmod-ignores-unsynced-writes "permission bypass: a s
 ridge_add_planted_bug_test(earlier-bytes-not-masked "permission bypass: a new reader")
 ridge_add_planted_bug_test(early-blob-deletion "data loss")
 ridge_add_planted_bug_test(entry-scan-skips-orphans "data loss after an override" --override)
-ridge_add_planted_bug_test(exclusive-lease-not-recalled "is not visible")
 ridge_add_planted_bug_test(failed-save-not-flagged "neither saved nor flagged")
 ridge_add_planted_bug_test(ignore-log-write-error "stale read|wrong names|metadata log .* is damaged" --fault meta-write-errors)
-ridge_add_planted_bug_test(late-create-replaces-file "wrong names: created file")
 ridge_add_planted_bug_test(late-disk-declared-lost "intact disk declared lost" --fault swap-storage-disks)
 ridge_add_planted_bug_test(layout-change-not-logged "data loss by a restore")
 ridge_add_planted_bug_test(immediate-patch-with-one-copy "immediate file")
@@ -166,7 +165,6 @@ ridge_add_planted_bug_test(reply-before-commit "stale read|wrong names" --fault 
 ridge_add_planted_bug_test(reply-before-recall "stale read|wrong names")
 ridge_add_planted_bug_test(report-overtakes-open "open file erased" --fault delay-messages)
 ridge_add_planted_bug_test(resync-ignores-later-writes "stale read|two versions")
-ridge_add_planted_bug_test(release-before-deferred-create "is not visible")
 ridge_add_planted_bug_test(reserved-id-used-twice "inode id reused")
 ridge_add_planted_bug_test(restore-collects-newer-blobs "data loss in the newer backup")
 ridge_add_planted_bug_test(restore-ignores-late-targets "backup diff omits|data loss by a restore")
@@ -195,6 +193,7 @@ ridge_add_planted_bug_test(split-of-mixed-generations "two versions" --workload 
 ridge_add_planted_bug_test(totals-count-each-link "wrong totals")
 ridge_add_planted_bug_test(totals-ignore-foreign-links "wrong totals")
 ridge_add_planted_bug_test(tree-step-ignores-path "data loss by a tree job")
+ridge_add_planted_bug_test(tree-step-ignores-requester "data loss by a tree job")
 ridge_add_planted_bug_test(tree-step-outlives-job "data loss by a tree job")
 ridge_add_planted_bug_test(tree-wait-ignores-down-servers "unsafe answer")
 ridge_add_planted_bug_test(tree-wait-ignores-renames "unsafe answer")
@@ -254,6 +253,8 @@ ridge_add_planted_bug_test(sweep-ignores-disk-order "a seek for each read" --rot
 ridge_add_planted_bug_test(sweep-starves-oldest-read "starved read" --rotating)
 
 # Past bugs of the mount.
+ridge_add_planted_bug_test(abandoned-change-keeps-pages "stale page after a kill" --mounts --fault kill-caller)
+ridge_add_planted_bug_test(page-read-outlives-caller "exit status" --mounts --fault kill-caller)
 ridge_add_planted_bug_test(cached-directory-not-validated "stale path" --mounts)
 ridge_add_planted_bug_test(change-omits-assumed-path "stale path" --mounts --workload old-paths)
 ridge_add_planted_bug_test(deferred-refusal-dropped "stale path" --mounts)

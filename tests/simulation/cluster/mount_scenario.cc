@@ -15,6 +15,8 @@ constexpr uint32_t kMountCount = 2;
 constexpr Duration kMaxStopTime = 6s;
 // The rest of a content lease, and the drop of the pages.
 constexpr Duration kCacheRecoveryTime = 4s;
+// A handler then outlasts the wait of its killed caller.
+constexpr LatencyRange kKilledCallerLatency{20ms, 60ms};
 constexpr int64_t kFrozenClockDrift = -999'990;
 
 struct Mount {
@@ -40,8 +42,7 @@ Task<> run_thread(kernel::Kernel& kernel, MountWorkload& workload, const MountSt
 }
 
 // The programs end with the mount's process.
-Task<> serve_mount(Client& client, Mount& mount, bool defers_creates,
-                   const std::vector<MountWorkload*>& workloads) {
+Task<> serve_mount(Client& client, Mount& mount, const std::vector<MountWorkload*>& workloads) {
   kernel::Kernel kernel(mount.kernel_host, mount.host.get_clock(),
                         draw_value<Duration>({100us, 5ms, 30ms, 100ms}));
   kernel.connection.pause_before_reply = [&mount] {
@@ -58,7 +59,6 @@ Task<> serve_mount(Client& client, Mount& mount, bool defers_creates,
                        .kernel_cache = kernel_cache,
                        .inspector = inspector,
                        .page_watchdog = watchdog};
-  if (defers_creates) context.enable_deferred_creates();
   if (draw_boolean(0.15)) context.directory_nodes.enable_aliases();
   // As after concurrent creates in one directory.
   kernel.is_create_refused = draw_boolean(0.3);
@@ -78,12 +78,11 @@ Task<> serve_mount(Client& client, Mount& mount, bool defers_creates,
 Task<> run_mount(SimulatedCluster& cluster, Mount& mount, const std::vector<MountWorkload*>& workloads) {
   const ClientOptions options{.connection = cluster.get_connection_options({.role = Role::kMount}),
                               .cache_bytes = draw_value<uint64_t>({0, 64 * kMiB}),
-                              .uses_leases = mount.uses_leases,
-                              .defers_creates = mount.uses_leases && draw_boolean(0.3)};
+                              .uses_leases = mount.uses_leases};
   for (; !mount.state.is_stopping; co_await sleep_for(100ms)) {
     const auto client = co_await Client::connect(options);
     if (!client) continue;
-    co_await serve_mount(**client, mount, options.defers_creates, workloads);
+    co_await serve_mount(**client, mount, workloads);
     std::ignore = co_await (*client)->close();
   }
 }
@@ -257,7 +256,8 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name,
                                     make_mount_contents_workload(scenario, workload_name),
                                     make_mount_mode_workload(scenario),
                                     make_mount_lease_workload(),
-                                    make_mount_owner_workload(scenario)};
+                                    make_mount_owner_workload(scenario),
+                                    make_mount_kill_workload()};
   const std::array<std::vector<size_t>, 5> index_sets = {{{0}, {0, 1, 3}, {2}, {2}, {0, 1, 2}}};
   const std::array<std::vector<size_t>, 4> lease_index_sets = {{{4}, {4}, {4}, {1}}};
   std::vector<MountWorkload*> workloads;
@@ -268,6 +268,11 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name,
         {"old-paths", 0}, {"seeks", 2}, {"links", 2}, {"modes", 3}, {"owners", 5}};
     CO_ASSERT_TRUE(named_indexes.contains(workload_name)) << "unknown workload: " << workload_name;
     indexes = {named_indexes.at(workload_name)};
+  }
+  if (required_fault_name == "kill-caller") {
+    required_fault_name.clear();
+    indexes = {6};
+    scenario.network_latency = draw_value({scenario.network_latency, kKilledCallerLatency});
   }
   for (const size_t index : indexes) {
     workloads.push_back(all_workloads.at(index).get());

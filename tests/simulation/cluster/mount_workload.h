@@ -41,12 +41,15 @@ std::unique_ptr<MountWorkload> make_mount_lease_workload();
 // the `workload_name` "seeks" or "links", the mounts mostly make that call.
 std::unique_ptr<MountWorkload> make_mount_contents_workload(const Scenario& scenario,
                                                             std::string workload_name);
+// Kills threads during their calls.
+std::unique_ptr<MountWorkload> make_mount_kill_workload();
 
 // True for an error after which a change may or may not take effect.
 bool is_outage(const Error& error);
 
 // Starts its own cluster, and runs those workloads under faults. `required_fault_name` is that of
-// FaultInjector. `workload_name` is empty, or selects one workload and leaves out the injector's faults.
+// FaultInjector, or "kill-caller" for only that workload. `workload_name` is empty, or selects one workload
+// and leaves out the injector's faults.
 Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name, std::string workload_name,
                           bool is_rate_limited);
 

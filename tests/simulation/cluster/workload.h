@@ -44,13 +44,13 @@ std::unique_ptr<Workload> make_range_lease_workload(SimulatedCluster& cluster, c
 std::unique_ptr<Workload> make_open_file_workload(const Scenario& scenario);
 // Creates files exclusively, with reserved inode ids.
 std::unique_ptr<Workload> make_create_workload();
-// Creates files under exclusive leases, while other clients access their names.
-std::unique_ptr<Workload> make_deferred_create_workload(const Scenario& scenario);
 // Fills a tree with a quota, and moves files and directories between trees.
 std::unique_ptr<Workload> make_quota_workload(const Scenario& scenario);
 std::unique_ptr<Workload> make_owner_quota_workload();
 // Measures and removes trees with jobs, beside renames and cancellations.
 std::unique_ptr<Workload> make_tree_workload(SimulatedCluster& cluster);
+// Changes the policy of a tree, beside new and moved directories.
+std::unique_ptr<Workload> make_inheritance_workload();
 // Overlaps a put with a rename, two changes of a policy, and an open after O_TRUNC with mirror deletions.
 std::unique_ptr<Workload> make_overlap_workload(const Scenario& scenario);
 
