@@ -130,8 +130,13 @@ def test_immediate_sync_replaces_a_copy_on_a_silent_server(start_cluster, call, 
 
 
 @pytest.mark.parametrize("sync_mode", ["delayed", "immediate"])
-def test_copy_does_not_commit_the_blobs_of_a_rolled_back_disk(start_cluster, tmp_path, sync_mode):
-    cluster = start_cluster(storage_count=3)
+def test_copy_does_not_commit_the_blobs_of_a_rolled_back_disk(start_cluster, tmp_path_factory, sync_mode):
+    assert any(check_copy_beside_rollback(start_cluster(storage_count=3), tmp_path_factory.mktemp("copy"),
+                                          sync_mode) for _ in range(5)), "each upload ended before the pause"
+
+
+def check_copy_beside_rollback(cluster, tmp_path, sync_mode):
+    """Returns False if the upload ended before the pause."""
     cluster.run("policy", "set", "ridge:/", "-N", 2, "--sync", sync_mode)
     cluster.write_file("/file", b"old")
     cluster.wait_for_resync()
@@ -147,7 +152,7 @@ def test_copy_does_not_commit_the_blobs_of_a_rolled_back_disk(start_cluster, tmp
         time.sleep(0.001)
     with pause_processes(upload.pid):
         if cluster.get_layout("/file")["size"] != len(b"old"):
-            pytest.skip("the upload ended before the pause")
+            return False
         cluster.run_local("kill", "storage-0")
         shutil.rmtree(disk)
         shutil.move(tmp_path / "old", disk)
@@ -157,6 +162,7 @@ def test_copy_does_not_commit_the_blobs_of_a_rolled_back_disk(start_cluster, tmp
     if sync_mode == "immediate":
         cluster.run_local("kill", "storage-1")
     assert cluster.read_file("/file") == contents
+    return True
 
 
 def test_mount_does_not_commit_the_blobs_of_a_rolled_back_disk(start_cluster, tmp_path, mount_point):
@@ -232,3 +238,17 @@ def test_immediate_sync_updates_a_mirror_that_became_stale_after_the_save(
         assert {mirror["state"] for mirror in layout["mirrors"]} == {"in-sync"}
     cluster.run_local("wipe", layout["mirrors"][0]["servers"][0])
     assert cluster.read_file("/file") == b"x" * 8192
+
+
+@pytest.mark.parametrize("cause", ["quota", "flock"])
+def test_save_that_the_mount_begins_does_not_hide_a_later_loss(start_cluster, cause):
+    cluster = start_cluster(storage_count=4, has_trash=True)
+    cluster.run("resync", "pause")
+    if cause == "quota":
+        cluster.run("quota", "set", "ridge:/", "--bytes", "12K")
+    with start_python(WRITER_SOURCE, cluster.mount() / "file") as writer:
+        if cause == "flock":
+            assert run_statement(writer, "import fcntl; fcntl.flock(descriptor, fcntl.LOCK_EX)") == "ok"
+        save_in_background(cluster, writer, 8000)
+        wipe_servers(cluster, list_servers(cluster, "/file"))
+        assert run_statement(writer, "os.fsync(descriptor)") == "Input/output error"
