@@ -40,6 +40,7 @@ void add_shard_status(ShardStatus& total, const ShardStatus& shard) {
   total.statistics.scanned_record_count += shard.statistics.scanned_record_count;
   add_elements(total.statistics.exposure.counts, shard.statistics.exposure.counts);
   total.lifecycle_counts += shard.lifecycle_counts;
+  std::ranges::copy(shard.inconsistencies, std::back_inserter(total.inconsistencies));
   total.running_task_count += shard.running_task_count;
   total.open_grant_count += shard.open_grant_count;
   total.unchecked_target_count = std::max(total.unchecked_target_count, shard.unchecked_target_count);

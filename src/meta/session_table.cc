@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "meta/records.h"
+#include "replica/consistency_monitor.h"
 
 namespace ridge {
 namespace {
@@ -53,9 +54,10 @@ std::vector<SessionId> list_active_sessions(Transaction& transaction) {
 
 void SessionTable::fence_lock_holders(Transaction& transaction) {
   for (const SessionId session_id : list_active_sessions(transaction)) {
-    SessionRecord record = load_record<SessionRecord>(transaction, make_session_key(session_id)).value();
-    record.incarnation = std::max(record.incarnation + 1, get_wall_time_s());
-    transaction.put(make_session_key(session_id), encode(record));
+    auto record = load_record<SessionRecord>(transaction, make_session_key(session_id));
+    if (!record) continue;  // The first leader reports it.
+    record->incarnation = std::max(record->incarnation + 1, get_wall_time_s());
+    transaction.put(make_session_key(session_id), encode(*record));
   }
 }
 
@@ -65,8 +67,13 @@ SessionTable::SessionTable(Leadership& leadership, const ShardOptions& options)
   {
     const BackgroundTransaction transaction(leadership_);
     for (const SessionId session_id : list_active_sessions(*transaction)) {
-      Session& session = insert_session(
-          session_id, load_record<SessionRecord>(*transaction, make_session_key(session_id)).value());
+      auto record = load_record<SessionRecord>(*transaction, make_session_key(session_id));
+      if (!record) {
+        report_inconsistency("an active session has no record");
+        transaction->erase(make_active_key(session_id));
+        continue;
+      }
+      Session& session = insert_session(session_id, std::move(*record));
       const Duration silence =
           load_record<ActiveSessionRecord>(*transaction, make_active_key(session_id))->silence;
       session.is_silence_stored = silence > Duration{};

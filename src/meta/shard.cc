@@ -12,6 +12,7 @@
 #include "meta/records.h"
 #include "meta/request_scheduler.h"
 #include "meta/session_table.h"
+#include "replica/consistency_monitor.h"
 
 namespace ridge {
 namespace {
@@ -117,11 +118,15 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
   }
   const std::vector<PathStep>& path = header.credentials.assumed_path;
   Status fence_status;
+  Status check_status;
   const auto run_body = [&](RequestContext& context) -> Result<std::string> {
     RIDGE_TRY(fence_status);
     if (!path.empty()) RIDGE_TRY(path_validator_->validate_path(context, path));
     RIDGE_TRY(precondition);
-    return body(context);
+    Result<std::string> result;
+    check_status = run_checked([&] { result = body(context); });
+    RIDGE_TRY(check_status);
+    return result;
   };
   if (is_mutation && acknowledgement_gate_ != nullptr) {
     if (const Status admission = acknowledgement_gate_->check_admission(); !admission)
@@ -144,6 +149,9 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
                                      ? execute_mutation(context, header, run_body, is_replay)
                                      : run_body(context);
     LeaseTable::Dependencies dependencies = leases_.finish_request(is_replay);
+    // The term is over, so no commit would finish, and the client would repeat the request on the next
+    // leader.
+    if (!check_status) co_return result;
     const bool should_wait = intent_locks_->take_wait_request();
     const std::optional<QuotaEnforcer::Demand> demand = quotas_->take_demand();
     if (result.has_error_code(ErrorCode::kBusy)) {

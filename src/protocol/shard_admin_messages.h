@@ -102,7 +102,8 @@ struct ShardStatus {
   uint64_t open_grant_count = 0;
   uint64_t unchecked_target_count = 0;  // Their state changed, and their files are still being rechecked.
   Duration oldest_queue_age{};
-  LifecycleCounts lifecycle_counts;  // Of the present rules.
+  LifecycleCounts lifecycle_counts;          // Of the present rules.
+  std::vector<std::string> inconsistencies;  // See list_inconsistencies(). Format version 6.
 };
 
 struct GetShardStatusRequest {

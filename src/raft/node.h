@@ -78,6 +78,11 @@ class Node {
   // The state machine now holds the snapshot. It must be durable before the next log record is.
   void install_snapshot(SnapshotMetadata snapshot);
 
+  // Ends this node's leadership of its term, if it has it.
+  void step_down() {
+    if (is_leader()) become_follower();
+  }
+
   // The next seven functions are for leaders.
   // Returns the index of the new entry.
   uint64_t append_entry(ByteChain data, bool is_continued);

@@ -4,6 +4,7 @@
 
 #include "base/assertion.h"
 #include "base/simulation_hooks.h"
+#include "replica/consistency_monitor.h"
 #include "replica/write_list.h"
 #include "rpc/message.h"
 
@@ -151,6 +152,7 @@ Task<> LeaderTerm::commit_transaction() {
 }
 
 Task<> LeaderTerm::wait_for_result(uint64_t batch_sequence, uint64_t read_sequence) {
+  if (is_abandoned_) co_await std::suspend_always();
   const std::shared_ptr<char> token = wait_token_;
   while (confirmed_read_ < read_sequence) co_await read_confirmed_[read_sequence % 2].wait();
   if (committed_batch_ < batch_sequence) {
@@ -162,15 +164,20 @@ Task<> LeaderTerm::wait_for_capacity() {
   while (overlay_bytes_ > options_.max_uncommitted_bytes) co_await capacity_available_.wait();
 }
 
+void LeaderTerm::abandon() {
+  is_abandoned_ = true;
+  request_processing_();
+}
+
 void LeaderTerm::seal_batch() {
   Batch& batch = batches_.back();
-  if (!batch.has_transactions || batches_.size() > kMaxSealedBatchCount) return;
+  if (is_abandoned_ || !batch.has_transactions || batches_.size() > kMaxSealedBatchCount) return;
   if (node_.is_transferring_leadership()) return;
   // An entry costs every replica messages and a share of a sync, whatever its size. While one is uncommitted
   // the followers' disks are busy anyway, so a small batch gains nothing by leaving now.
   if (committed_batch_ + 1 < batch.sequence && is_small(batch)) return;
   const DomainScope scope(get_task_domain(options_.shard_id));
-  if (service_) service_->flush_deferred_writes(begin_transaction());
+  if (service_ && !run_checked([this] { service_->flush_deferred_writes(begin_transaction()); })) return;
   std::string list;
   const auto append_fragment = [&](bool is_continued) {
     batch.last_index = node_.append_entry(Bytes::copy_from(list), is_continued);

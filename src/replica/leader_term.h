@@ -34,6 +34,9 @@ class LeaderTerm final : public Leadership, private Transaction {
   void seal_batch();
   // Resumes the transactions that are committed or confirmed, and drops the applied batches.
   void report_progress();
+  // Discards the open batch. No later transaction finishes, and the owner must end the term.
+  void abandon();
+  bool is_abandoned() const { return is_abandoned_; }
   // True while background work waits after a slow transaction.
   bool is_background_paused() const { return get_time() < background_resume_time_; }
   int count_waiting_transactions() const { return static_cast<int>(wait_token_.use_count()) - 1; }
@@ -87,6 +90,7 @@ class LeaderTerm final : public Leadership, private Transaction {
   CommitMonitor commit_monitor_{node_, request_processing_};
 
   std::deque<Batch> batches_;  // Oldest first. The last one is open.
+  bool is_abandoned_ = false;
   uint64_t committed_batch_ = 0;
   uint64_t required_batch_ = 0;  // The latest batch that the present transaction read or wrote.
   TimePoint transaction_start_time_;

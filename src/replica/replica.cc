@@ -123,6 +123,8 @@ void Replica::process(std::vector<raft::OutgoingMessage>& output, bool may_start
 }
 
 void Replica::update_leader_term() {
+  if (leader_term_ && leader_term_->is_abandoned() && leader_term_->get_term() == node_.get_term())
+    node_.step_down();
   if (leader_term_ && (!node_.is_leader() || leader_term_->get_term() != node_.get_term())) {
     spdlog::info("group {}: term {} of this leader has ended", shard_id_, leader_term_->get_term());
     leader_term_.reset();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replica/consistency_monitor.h"
 #include "replica/leader_term.h"
 #include "replica/snapshot_sender.h"
 
@@ -68,6 +69,7 @@ class Replica {
 
   MetaNodeId known_leader_id_{};
   TimePoint pause_end_time_ = TimePoint::min();
+  ConsistencyMonitor consistency_monitor_{get_task_domain(shard_id_), [this] { leader_term_->abandon(); }};
   std::unique_ptr<LeaderTerm> leader_term_;
   TaskGroup tasks_;
 };

@@ -46,6 +46,8 @@ std::string summarize_safety(const Json& status) {
   if (const uint64_t count = status.at("failed_save_file_count"); count > 0)
     text += fmt::format("; {} files have a failed save", count);
   if (!status.at("full_meta_nodes").empty()) text += "; a metadata disk is full, so new files are refused";
+  if (const Json& messages = status.at("metadata_inconsistencies"); !messages.empty())
+    text += fmt::format("; the metadata had an inconsistency ({})", messages.front().get<std::string>());
   if (!status.at("failed_disks").empty())
     text += fmt::format("; {} disks have failed", status.at("failed_disks").size());
   if (!status.at("maintenance_servers").empty())
@@ -198,6 +200,7 @@ Task<Status> describe_cluster(ClusterConnection& connection, const ClusterView& 
                  {"lifecycle_failing_file_count", lifecycle.failing_file_count},
                  {"lifecycle_converted_file_count", lifecycle.converted_file_count},
                  {"lifecycle_expired_file_count", lifecycle.expired_file_count}});
+  object["metadata_inconsistencies"] = status.inconsistencies;
   object["pending_deletion_count"] = counts.pending_deletion_count;
   object.update(describe_nodes(cluster));
   RIDGE_CO_ASSIGN(const ListMaintenanceReply maintenance,

@@ -5,6 +5,7 @@
 #include "cluster/map_changes.h"
 #include "node/meta_thread.h"
 #include "node/storage_thread.h"
+#include "replica/consistency_monitor.h"
 
 namespace ridge {
 namespace {
@@ -51,6 +52,7 @@ Task<Status> run_storage(StorageServerOptions options) {
 
 SimulatedCluster::SimulatedCluster(Simulator& simulator, SimulatedClusterOptions options)
     : simulator_(simulator), options_(std::move(options)) {
+  ConsistencyMonitor::should_abort = true;
   get_runtime().fill_secure_random(cluster_secret_.secret);
   for (uint32_t index = 0; index < options_.meta_count; ++index)
     get_meta_options(fmt::format("meta-{}", index));

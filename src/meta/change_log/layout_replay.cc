@@ -120,7 +120,8 @@ Task<> replay_layout_change(FileState& state, LayoutChange change) {
   if (transfer != nullptr && find_mirror(change.layout, transfer->split_mirror_id) != nullptr) co_return;
   if (inode->contents.layout.is_receiving_chunks) {
     co_await finish_transfer(state, change.inode_id);
-    inode = state.find_file(*BackgroundTransaction(state.leadership), change.inode_id).value();
+    inode = state.find_file(*BackgroundTransaction(state.leadership), change.inode_id);
+    if (!inode) co_return;
   }
   if (!is_successor(change, inode->contents)) {
     // It may be from an earlier restore that could not read the whole log, and so name blobs that are long

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "meta/records.h"
+#include "replica/consistency_monitor.h"
 
 namespace ridge {
 namespace {
@@ -48,8 +49,13 @@ Task<Status> RetainedPages::store_pages(BlobId first_blob_id) {
       erase_page(blob_id);
       continue;
     }
-    const ByteChain data =
-        Bytes::take_string(BackgroundTransaction(leadership_)->get(make_page_key(blob_id)).value());
+    std::optional<std::string> value = BackgroundTransaction(leadership_)->get(make_page_key(blob_id));
+    if (!value) {
+      report_inconsistency(fmt::format("the retained page {} of the change log does not exist", blob_id));
+      erase_page(blob_id);
+      continue;
+    }
+    const ByteChain data = Bytes::take_string(std::move(*value));
     StoredPage page{.blob = {blob_id, static_cast<uint32_t>(data.size()), compute_checksum(data)}};
     const Status status = co_await store_page_copies(connection_, page, data);
     release_page(page);

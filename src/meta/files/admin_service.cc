@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "base/format_version.h"
 #include "layout/health.h"
 #include "meta/files/damage_filter.h"
 #include "meta/lifecycle/lifecycle_index.h"
+#include "replica/consistency_monitor.h"
 
 namespace ridge {
 namespace {
@@ -90,6 +92,10 @@ Task<Result<ShardStatus>> AdminService::get_status(const Identity& /*identity*/,
   status.open_grant_count = state_.grants.get_open_grant_count();
   status.unchecked_target_count = state_.map_tracker.count_unchecked_targets();
   status.lifecycle_counts = state_.shard.get_lifecycle().sum_counts();
+  if (is_feature_enabled(Feature::kFormatVersion6, state_.shard.get_map().format_version)) {
+    for (const std::string& message : list_inconsistencies())
+      status.inconsistencies.push_back(fmt::format("shard {}: {}", state_.shard.get_id(), message));
+  }
   status.oldest_queue_age = get_oldest_queue_age(transaction);
   co_await state_.leadership.commit_transaction();
   co_return status;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "layout/merge_rule.h"
+#include "replica/consistency_monitor.h"
 
 namespace ridge {
 namespace {
@@ -219,8 +220,10 @@ std::vector<DroppedBlob> ChunkTable::take_dropped_blobs() {
     for (; change != reference_changes_.end() && change->blob_id == blob.blob_id; ++change) {
       count += change->count;
     }
-    RIDGE_ASSERT(count == 0 || count == -1, "the references of blob {} changed by {}", blob.blob_id, count);
-    if (count == -1) blobs.push_back(blob);
+    if (count == -1)
+      blobs.push_back(blob);
+    else if (count != 0)  // The blob is kept, because a reference may remain.
+      report_inconsistency(fmt::format("the references of blob {} changed by {}", blob.blob_id, count));
   }
   reference_changes_.clear();
   return blobs;

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/simulation_hooks.h"
+#include "replica/consistency_monitor.h"
 
 namespace ridge {
 namespace {
@@ -44,7 +45,7 @@ void count_blob(TargetCounts& counts, TargetId target_id, SliceMask slice_mask, 
   const auto position = std::ranges::lower_bound(counts.target_ids, target_id);
   const auto offset = position - counts.target_ids.begin();
   if (position == counts.target_ids.end() || *position != target_id) {
-    RIDGE_ASSERT(sign > 0, "the index has no blob on target {}", target_id);
+    if (sign < 0) return report_inconsistency(fmt::format("the index lacks a blob on target {}", target_id));
     counts.target_ids.insert(position, target_id);
     counts.blob_counts.insert(counts.blob_counts.begin() + offset, 0);
     counts.slice_masks.insert(counts.slice_masks.begin() + offset, 0);

@@ -11,6 +11,17 @@
 namespace ridge {
 namespace {
 
+// The table is one stored value and one message, and both must stay below 16 MiB.
+constexpr size_t kMaxTableBytes = 12 * kMiB;
+// The share of a user is the same for bytes as for rules.
+constexpr size_t kMaxUserBytes = kMaxTableBytes / (kMaxLifecycleRuleCount / kMaxUserLifecycleRuleCount);
+
+Credentials make_author(const Caller& caller) {
+  Credentials author = caller.credentials;
+  author.assumed_path.clear();
+  return author;
+}
+
 Status check_delay(std::string_view option, Duration delay, Duration min_delay) {
   if (delay >= min_delay && delay <= kMaxLifecycleDelay) return {};
   return make_error(ErrorCode::kInvalidArgument, "{} is {} s; it must be from {} s to {} days", option,
@@ -40,18 +51,38 @@ Status check_actions(const LifecycleActions& actions, const ClusterMap& map) {
   return conversion ? check_conversion(*conversion, map) : Status();
 }
 
-// Returns kTooLarge if `caller` cannot add a rule to `table`.
-Status check_rule_count(const LifecycleRuleTable& table, const Caller& caller) {
+// Returns kTooLarge if `caller` cannot add a rule to `table`. A rule's size is mostly its author's
+// credentials.
+Status check_table_capacity(const LifecycleRuleTable& table, const Caller& caller) {
   if (table.rules.size() >= kMaxLifecycleRuleCount)
     return make_error(ErrorCode::kTooLarge, "a cluster can have at most {} lifecycle rules",
                       kMaxLifecycleRuleCount);
   const uint32_t user_id = caller.credentials.user_id;
-  const auto is_own = [&](const LifecycleRule& rule) { return rule.author.user_id == user_id; };
-  if (is_privileged(caller) ||
-      std::cmp_less(std::ranges::count_if(table.rules, is_own), kMaxUserLifecycleRuleCount))
-    return {};
-  return make_error(ErrorCode::kTooLarge, "uid {} can have at most {} lifecycle rules", user_id,
-                    kMaxUserLifecycleRuleCount);
+  size_t user_rule_count = 0;
+  size_t user_bytes = encode(make_author(caller)).size();
+  size_t table_bytes = user_bytes;
+  for (const LifecycleRule& rule : table.rules) {
+    const size_t rule_bytes = encode(rule).size();
+    table_bytes += rule_bytes;
+    if (rule.author.user_id != user_id) continue;
+    ++user_rule_count;
+    user_bytes += rule_bytes;
+  }
+  if (table_bytes > kMaxTableBytes) {
+    return make_error(ErrorCode::kTooLarge,
+                      "the lifecycle rules, with their authors' groups, would have {} bytes; the limit is {}",
+                      table_bytes, kMaxTableBytes);
+  }
+  if (is_privileged(caller)) return {};
+  if (user_rule_count >= kMaxUserLifecycleRuleCount) {
+    return make_error(ErrorCode::kTooLarge, "uid {} can have at most {} lifecycle rules", user_id,
+                      kMaxUserLifecycleRuleCount);
+  }
+  if (user_bytes <= kMaxUserBytes) return {};
+  return make_error(ErrorCode::kTooLarge,
+                    "the lifecycle rules of uid {} would have {} bytes, because each records its {} groups; "
+                    "the limit is {}",
+                    user_id, user_bytes, caller.credentials.supplementary_group_ids.size(), kMaxUserBytes);
 }
 
 Status check_table_shard(const Shard& shard) {
@@ -206,14 +237,13 @@ Result<EmptyReply> LifecycleRuleService::apply_request(RequestContext& context,
            std::ranges::binary_search(removed_ids, rule.directory_id);
   });
   if (request.actions) {
-    RIDGE_TRY(check_rule_count(table, context.caller));
+    RIDGE_TRY(check_table_capacity(table, context.caller));
     const bool keeps_id =
         old_rule != nullptr && (old_rule->actions.expiry_delay || !request.actions->expiry_delay);
     // An override may have discarded higher ids.
     if (!keeps_id) table.last_rule_id = std::max(table.last_rule_id + 1, get_wall_time_s());
     LifecycleRule rule{request.directory_id, keeps_id ? old_rule->id : table.last_rule_id, *request.actions,
-                       context.caller.credentials};
-    rule.author.assumed_path.clear();
+                       make_author(context.caller)};
     table.rules.insert(
         std::ranges::lower_bound(table.rules, request.directory_id, {}, &LifecycleRule::directory_id),
         std::move(rule));
@@ -233,7 +263,7 @@ Task<Result<EmptyReply>> LifecycleRuleService::set_rule(const Identity& identity
   if (!status && (is_step_outage(status.error().code) || status.has_error_code(ErrorCode::kConflict)))
     co_return Error{ErrorCode::kBusy, status.error().message};
   std::vector<InodeId> removed_ids;
-  if (status && !check_rule_count(index_.get_table(), caller))
+  if (status && !check_table_capacity(index_.get_table(), caller))
     removed_ids = co_await list_removed_directories();
   const auto apply = [&](RequestContext& context) -> Result<EmptyReply> {
     RIDGE_TRY(status);

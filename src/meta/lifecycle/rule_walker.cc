@@ -41,7 +41,8 @@ Task<> RuleWalker::complete_walk(InodeId directory_id, LifecycleWalk walk) {
   for (Backoff backoff(100ms, 5s); !co_await walk_tree(directory_id, walk);) co_await backoff.wait();
   const BackgroundTransaction transaction(shard_.get_leadership());
   const std::string key = LifecycleIndex::make_walk_key(directory_id);
-  if (load_record<LifecycleWalk>(*transaction, key).value().token == walk.token) transaction->erase(key);
+  if (load_record<LifecycleWalk>(*transaction, key).value_or(walk).token == walk.token)
+    transaction->erase(key);
   running_ids_.erase(directory_id);
   shard_.get_lifecycle().get_walk_condition().notify_all();
 }

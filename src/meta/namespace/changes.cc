@@ -8,6 +8,7 @@
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
 #include "meta/records.h"
+#include "replica/consistency_monitor.h"
 
 namespace ridge {
 namespace {
@@ -28,12 +29,24 @@ Status check_change(Namespace& services, RequestContext& context, const EntryCha
   return make_conflict_error(change.link.directory_id);
 }
 
+// The change has passed its check and is decided, so it can only be skipped.
+void report_missing_directory(InodeId directory_id) {
+  report_inconsistency(fmt::format("directory inode {} of a committed change does not exist", directory_id));
+}
+
 void apply_change(Namespace& services, RequestContext& context, const EntryChange& change) {
-  NameSlot slot{.directory = expect_value(services.shard.get_inodes().load_directory(
-                    context.transaction, change.link.directory_id)),
-                .key = make_entry_key(change.link)};
-  if (change.expected_id != InodeId{})
-    slot.entry = load_record<EntryRecord>(context.transaction, slot.key).value();
+  const Result<Inode*> directory =
+      services.shard.get_inodes().load_directory(context.transaction, change.link.directory_id);
+  if (!directory) return report_missing_directory(change.link.directory_id);
+  NameSlot slot{.directory = *directory, .key = make_entry_key(change.link)};
+  if (change.expected_id != InodeId{}) {
+    slot.entry = load_record<EntryRecord>(context.transaction, slot.key).value_or(EntryRecord{});
+    if (!slot.entry.exists()) {
+      report_inconsistency(fmt::format("directory inode {} lacks its entry for inode {}",
+                                       change.link.directory_id, change.expected_id));
+      if (!change.new_entry.exists()) return;
+    }
+  }
   write_name(services, context, std::move(slot), change.new_entry);
 }
 
@@ -155,7 +168,9 @@ Status check_change(Namespace& services, RequestContext& context, const Director
 }
 
 void apply_change(Namespace& services, RequestContext& context, const DirectoryRemoval& removal) {
-  Inode directory = expect_value(services.shard.get_inodes().load(context.transaction, removal.directory_id));
+  Result<Inode> inode = services.shard.get_inodes().load(context.transaction, removal.directory_id);
+  if (!inode || !inode->directory) return report_missing_directory(removal.directory_id);
+  Inode& directory = *inode;
   if (std::optional<TrashOrder> order = removal.trash_order;
       order && get_shard_id(directory.id) == services.shard.get_id() && !directory.links.empty()) {
     order->retention = std::max(order->retention, directory.directory->trash_retention);
@@ -173,7 +188,9 @@ Status check_change(Namespace& services, RequestContext& context, const Director
 }
 
 void apply_change(Namespace& services, RequestContext& context, const DirectoryUpdate& update) {
-  Inode directory = expect_value(services.shard.get_inodes().load(context.transaction, update.directory_id));
+  Result<Inode> inode = services.shard.get_inodes().load(context.transaction, update.directory_id);
+  if (!inode || !inode->directory) return report_missing_directory(update.directory_id);
+  Inode& directory = *inode;
   directory.mode = update.mode;
   directory.user_id = update.user_id;
   directory.group_id = update.group_id;

@@ -86,9 +86,11 @@ class PageChecker {
                     {{inode_id, std::string(components)}, decode_record<EntryRecord>(value)}, position);
       } else if (has_trash) {
         add_violations(services_.lifetime.get_trash().check_entry(context.transaction, value));
+      } else if (const Result<Inode> inode =
+                     services_.shard.get_inodes().load(context.transaction, inode_id)) {
+        check_inode(context.transaction, *inode);
       } else {
-        check_inode(context.transaction,
-                    expect_value(services_.shard.get_inodes().load(context.transaction, inode_id)));
+        add_violation("inode {} has a malformed key", inode_id);
       }
     }
   }

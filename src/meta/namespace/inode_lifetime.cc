@@ -6,6 +6,7 @@
 #include "meta/namespace/operations.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
+#include "replica/consistency_monitor.h"
 
 namespace ridge {
 namespace {
@@ -414,8 +415,13 @@ bool InodeLifetime::reclaim_orphan(InodeId inode_id) {
   const BackgroundTransaction transaction(shard_.get_leadership());
   Result<Inode> inode = load_unlocked_inode(shard_, *transaction, inode_id);
   if (shard_.get_intent_locks().take_wait_request()) return false;
-  Inode orphan = expect_value(std::move(inode));
-  retire_inode(*transaction, orphan);
+  if (inode) {
+    retire_inode(*transaction, *inode);
+  } else {
+    report_inconsistency(fmt::format("the unlinked inode {} does not exist", inode_id));
+    orphan_ids_.erase(inode_id);
+    transaction->erase(make_orphan_key(inode_id));
+  }
   return true;
 }
 

@@ -1,19 +1,26 @@
 // Sends the servers of a simulated cluster well-formed requests with arbitrary field values. Any reply is
 // acceptable: the test fails if a server aborts, or if the metadata is inconsistent afterwards.
 
+#include <set>
 #include <typeindex>
 
 #include "base/checksum.h"
 #include "client/namespace/namespace_client.h"
 #include "cluster/map_changes.h"
 #include "protocol/audit_messages.h"
+#include "protocol/change_log.h"
 #include "protocol/collection_messages.h"
+#include "protocol/command_messages.h"
 #include "protocol/directory_time_messages.h"
+#include "protocol/disk_messages.h"
 #include "protocol/failed_save_messages.h"
 #include "protocol/file_messages.h"
+#include "protocol/key_messages.h"
 #include "protocol/lifecycle_messages.h"
 #include "protocol/limit_messages.h"
+#include "protocol/maintenance_messages.h"
 #include "protocol/mirror_messages.h"
+#include "protocol/monitoring_messages.h"
 #include "protocol/move_log_messages.h"
 #include "protocol/owner_watch_messages.h"
 #include "protocol/quota_messages.h"
@@ -21,10 +28,15 @@
 #include "protocol/root_messages.h"
 #include "protocol/save_check_messages.h"
 #include "protocol/shard_admin_messages.h"
+#include "protocol/space_messages.h"
 #include "protocol/storage_messages.h"
 #include "protocol/trash_messages.h"
 #include "protocol/tree_job_messages.h"
 #include "protocol/tree_wait_messages.h"
+#include "protocol/upgrade_messages.h"
+#include "protocol/write_set_messages.h"
+#include "protocol/writer_resync_messages.h"
+#include "replica/export_messages.h"
 #include "simulation/cluster/random.h"
 #include "support/seeds.h"
 #include "support/simulated_cluster.h"
@@ -35,7 +47,15 @@ namespace {
 constexpr uint32_t kShardCount = 2;
 constexpr uint32_t kTargetCount = 6;
 constexpr int kTaskCount = 4;
-constexpr int kRequestsPerTask = 400;
+constexpr int kRequestsPerTask = 600;
+constexpr MethodId kEndMethodId = 1000;
+const SimulatedClusterOptions kClusterOptions{.meta_count = 1,
+                                              .storage_count = kTargetCount,
+                                              .thread_count = 1,
+                                              .shard_count = kShardCount,
+                                              .has_trash = true};
+
+enum class Service : uint8_t { kShard, kRoot, kTarget, kMetaNode, kStorageNode, kReplicaHost, kSessions };
 
 uint64_t draw_boundary_value() {
   if (draw_boolean(0.7)) return draw_integer(0, 4);
@@ -48,101 +68,63 @@ class RequestFuzzer {
  public:
   explicit RequestFuzzer(ClusterConnection& connection) : connection_(connection), caller_(connection) {
     known_ids_[typeid(InodeId)] = {to_integer(kRootInode)};
+    add_senders<AbandonMutationsRequest, AcquireGrantRequest, AnnounceCloseRequest, ApplyMapRequest,
+                BeginBackupCutRequest, ChangeMirrorsRequest, CheckNamespaceRequest, CheckSavedRangesRequest,
+                CheckShardRequest, CheckUsageRequest, CloseSessionRequest, CommitRedundancyRequest,
+                CommitWriteRequest, ConfirmFenceRequest, ConfirmLocksRequest, CountExposedFilesRequest,
+                CreateRequest, CreateStagingFileRequest, DismissFailedSaveRequest, EndBackupCutRequest,
+                EvacuateTargetRequest, FlagFailedSaveRequest, GetGrantStatesRequest, GetIncarnationRequest,
+                GetInodeRequest, GetLayoutRequest, GetLifecycleRulesRequest, GetLinksRequest,
+                GetMinimumIssueTimeRequest, GetOwnerQuotaRequest, GetPartitionTimesRequest, GetQuotaRequest,
+                GetShardStatusRequest, GetSpaceLimitsRequest, GetTrashRetentionRequest, GetTreeTotalsRequest,
+                GetXattrRequest, LeaseNameSetRequest, LeaseRangeRequest, LinkRequest, ListDamagedFilesRequest,
+                ListFailedSavesRequest, ListLockHoldersRequest, ListMovedInodesRequest, ListOwnerUsageRequest,
+                ListQuotasRequest, ListTrashRequest, ListUnprotectedFilesRequest, ListXattrsRequest,
+                LookupRequest, PollMailboxRequest, PollRecallsRequest, PollTreeJobRequest, PunchHoleRequest,
+                PurgeTrashRequest, ReadAuditLogRequest, ReadDirectoryRequest, RegisterLockHolderRequest,
+                ReleaseRangesRequest, RelinkInodeRequest, RemoveRequest, RenameRequest, RenewGrantsRequest,
+                RenewLeasesRequest, RenewOwnerWatchesRequest, ReplaceContentsRequest, ReportCloseRequest,
+                RestoreFileRequest, RestoreTrashRequest, ResyncFileRequest, SealChangeLogRequest,
+                SetAttributesRequest, SetLifecycleRuleRequest, SetLockRequest, SetQuotaRequest,
+                SetTrashRetentionRequest, SetXattrRequest, StartRebalancingRequest, StartTreeJobRequest,
+                TestLockRequest, TrimTrashRequest, WaitForFileRequest, WaitForInvalidationRequest,
+                WaitForShardRequest>(Service::kShard);
+    add_senders<AssignWriteSetRequest, ChangeServerRequest, FinalizeUpgradeRequest, GetClusterStatusRequest,
+                GetLoadRequest, GetMapRequest, GetSpaceActivityRequest, ListKeysRequest,
+                ListMaintenanceRequest, ReadAuditLogRequest, RemoveMetaNodeRequest, ReportLoadRequest,
+                ReportUnreachableRequest, RevokeKeyRequest, SetMaintenanceRequest, SetRateLimitRequest,
+                SetResyncPausedRequest, StartScrubRequest, TakeTokensRequest>(Service::kRoot);
+    add_senders<CheckBlobsRequest, GetTargetLoadRequest, ListBlobsRequest, PutBlobRequest, ReadBlobRequest>(
+        Service::kTarget);
+    add_senders<ApplyRevocationsRequest, CallAsUserRequest, FindLeaderRequest, GetReplicaStatusRequest,
+                ListPeersRequest, RelayRequest>(Service::kMetaNode);
+    add_senders<ApplyRevocationsRequest, AttachDiskRequest, CallAsUserRequest, DetachDiskRequest,
+                GetTargetStatusRequest>(Service::kStorageNode);
+    add_senders<PauseGroupRequest, ReadExportRequest, StartExportRequest>(Service::kReplicaHost);
+    add_senders<KeepAliveRequest>(Service::kSessions);
+  }
+
+  // Asks every service for every method. No request decodes, so none has an effect.
+  Task<> expect_senders_for_all_methods() {
+    for (uint8_t index = 0; index <= to_integer(Service::kSessions); ++index) {
+      const Service service{index};
+      for (MethodId method = 0; method < kEndMethodId; ++method) {
+        const Result<ReceivedMessage> reply = co_await call_service(service, method, {.fields = "\xff"});
+        const bool is_served = !reply.has_error_code(ErrorCode::kUnsupported) &&
+                               !reply.has_error_code(ErrorCode::kPermissionDenied);
+        EXPECT_EQ(methods_.contains({service, method}), is_served)
+            << "the senders differ from service " << int{index} << " in method " << method;
+      }
+    }
   }
 
   Task<> send_requests() {
-    const std::array senders = {&RequestFuzzer::send_to_shard<AcquireGrantRequest>,
-                                &RequestFuzzer::send_to_shard<ChangeMirrorsRequest>,
-                                &RequestFuzzer::send_to_shard<CheckNamespaceRequest>,
-                                &RequestFuzzer::send_to_shard<CheckShardRequest>,
-                                &RequestFuzzer::send_to_shard<CheckSavedRangesRequest>,
-                                &RequestFuzzer::send_to_shard<CheckUsageRequest>,
-                                &RequestFuzzer::send_to_shard<SetQuotaRequest>,
-                                &RequestFuzzer::send_to_shard<GetQuotaRequest>,
-                                &RequestFuzzer::send_to_shard<GetOwnerQuotaRequest>,
-                                &RequestFuzzer::send_to_shard<GetSpaceLimitsRequest>,
-                                &RequestFuzzer::send_to_shard<ListQuotasRequest>,
-                                &RequestFuzzer::send_to_shard<ListOwnerUsageRequest>,
-                                &RequestFuzzer::send_to_shard<CommitWriteRequest>,
-                                &RequestFuzzer::send_to_shard<CreateRequest>,
-                                &RequestFuzzer::send_to_shard<EvacuateTargetRequest>,
-                                &RequestFuzzer::send_to_shard<GetGrantStatesRequest>,
-                                &RequestFuzzer::send_to_shard<GetInodeRequest>,
-                                &RequestFuzzer::send_to_shard<GetLayoutRequest>,
-                                &RequestFuzzer::send_to_shard<GetLinksRequest>,
-                                &RequestFuzzer::send_to_shard<GetPartitionTimesRequest>,
-                                &RequestFuzzer::send_to_shard<GetShardStatusRequest>,
-                                &RequestFuzzer::send_to_shard<GetXattrRequest>,
-                                &RequestFuzzer::send_to_shard<LeaseNameSetRequest>,
-                                &RequestFuzzer::send_to_shard<LinkRequest>,
-                                &RequestFuzzer::send_to_shard<ListDamagedFilesRequest>,
-                                &RequestFuzzer::send_to_shard<ListXattrsRequest>,
-                                &RequestFuzzer::send_to_shard<LookupRequest>,
-                                &RequestFuzzer::send_to_shard<FlagFailedSaveRequest>,
-                                &RequestFuzzer::send_to_shard<DismissFailedSaveRequest>,
-                                &RequestFuzzer::send_to_shard<ListFailedSavesRequest>,
-                                &RequestFuzzer::send_to_shard<PollRecallsRequest>,
-                                &RequestFuzzer::send_to_shard<RegisterLockHolderRequest>,
-                                &RequestFuzzer::send_to_shard<PollMailboxRequest>,
-                                &RequestFuzzer::send_to_shard<RenewOwnerWatchesRequest>,
-                                &RequestFuzzer::send_to_shard<PunchHoleRequest>,
-                                &RequestFuzzer::send_to_shard<CreateStagingFileRequest>,
-                                &RequestFuzzer::send_to_shard<ReplaceContentsRequest>,
-                                &RequestFuzzer::send_to_shard<ReadAuditLogRequest>,
-                                &RequestFuzzer::send_to_shard<ReadDirectoryRequest>,
-                                &RequestFuzzer::send_to_shard<RemoveRequest>,
-                                &RequestFuzzer::send_to_shard<RenameRequest>,
-                                &RequestFuzzer::send_to_shard<RenewGrantsRequest>,
-                                &RequestFuzzer::send_to_shard<RenewLeasesRequest>,
-                                &RequestFuzzer::send_to_shard<RestoreFileRequest>,
-                                &RequestFuzzer::send_to_shard<ResyncFileRequest>,
-                                &RequestFuzzer::send_to_shard<SetAttributesRequest>,
-                                &RequestFuzzer::send_to_shard<SetLockRequest>,
-                                &RequestFuzzer::send_to_shard<SetXattrRequest>,
-                                &RequestFuzzer::send_to_shard<TestLockRequest>,
-                                &RequestFuzzer::send_to_shard<AnnounceCloseRequest>,
-                                &RequestFuzzer::send_to_shard<ConfirmLocksRequest>,
-                                &RequestFuzzer::send_to_shard<GetIncarnationRequest>,
-                                &RequestFuzzer::send_to_shard<AbandonMutationsRequest>,
-                                &RequestFuzzer::send_to_shard<ConfirmFenceRequest>,
-                                &RequestFuzzer::send_to_shard<ListLockHoldersRequest>,
-                                &RequestFuzzer::send_to_shard<WaitForFileRequest>,
-                                &RequestFuzzer::send_to_shard<ListMovedInodesRequest>,
-                                &RequestFuzzer::send_to_shard<StartTreeJobRequest>,
-                                &RequestFuzzer::send_to_shard<PollTreeJobRequest>,
-                                &RequestFuzzer::send_to_shard<GetTreeTotalsRequest>,
-                                &RequestFuzzer::send_to_shard<ListTrashRequest>,
-                                &RequestFuzzer::send_to_shard<RestoreTrashRequest>,
-                                &RequestFuzzer::send_to_shard<PurgeTrashRequest>,
-                                &RequestFuzzer::send_to_shard<SetTrashRetentionRequest>,
-                                &RequestFuzzer::send_to_shard<GetTrashRetentionRequest>,
-                                &RequestFuzzer::send_to_shard<SetLifecycleRuleRequest>,
-                                &RequestFuzzer::send_to_shard<GetLifecycleRulesRequest>,
-                                &RequestFuzzer::send_to_shard<TrimTrashRequest>,
-                                &RequestFuzzer::send_to_shard<ListUnprotectedFilesRequest>,
-                                &RequestFuzzer::send_to_shard<WaitForInvalidationRequest>,
-                                &RequestFuzzer::send_to_shard<LeaseRangeRequest>,
-                                &RequestFuzzer::send_to_shard<WaitForShardRequest>,
-                                &RequestFuzzer::send_to_root<ChangeServerRequest>,
-                                &RequestFuzzer::send_to_root<GetClusterStatusRequest>,
-                                &RequestFuzzer::send_to_root<GetMapRequest>,
-                                &RequestFuzzer::send_to_root<GetLoadRequest>,
-                                &RequestFuzzer::send_to_root<ReportLoadRequest>,
-                                &RequestFuzzer::send_to_root<SetRateLimitRequest>,
-                                &RequestFuzzer::send_to_root<TakeTokensRequest>,
-                                &RequestFuzzer::send_to_root<ReportUnreachableRequest>,
-                                &RequestFuzzer::send_to_root<SetResyncPausedRequest>,
-                                &RequestFuzzer::send_to_target<CheckBlobsRequest>,
-                                &RequestFuzzer::send_to_target<ListBlobsRequest>,
-                                &RequestFuzzer::send_to_target<PutBlobRequest>,
-                                &RequestFuzzer::send_to_target<ReadBlobRequest>,
-                                &RequestFuzzer::send_keep_alive};
     // These build the states that the others need.
     const std::array frequent_senders = {&RequestFuzzer::create_inode, &RequestFuzzer::commit_write,
-                                         &RequestFuzzer::send_to_shard<ChangeMirrorsRequest>};
+                                         &RequestFuzzer::change_mirrors};
     for (int index = 0; index < kRequestsPerTask; ++index) {
-      const auto sender = draw_boolean(0.4) ? draw_element(frequent_senders) : draw_element(senders);
-      const std::optional<bool> is_accepted = co_await with_timeout(200ms, (this->*sender)());
+      const std::optional<bool> is_accepted = co_await with_timeout(
+          200ms, draw_boolean(0.4) ? (this->*draw_element(frequent_senders))() : draw_element(senders_)());
       ++(is_accepted.value_or(false) ? accepted_count : refused_count);
     }
   }
@@ -224,25 +206,36 @@ class RequestFuzzer {
     return connection_.call_shard(shard_id, request);
   }
 
-  template <typename Request>
-  Task<bool> send_to_shard() {
-    co_return (co_await call_shard(draw_request<Request>())).has_value();
-  }
-  template <typename Request>
-  Task<bool> send_to_root() {
-    co_return (co_await connection_.call_shard(kRootShard, draw_request<Request>())).has_value();
-  }
-  template <typename Request>
-  Task<bool> send_to_target() {
-    const TargetId target_id{draw_integer(1, kTargetCount)};
-    co_return (co_await connection_.call_target(target_id, draw_request<Request>())).has_value();
+  Task<Result<ReceivedMessage>> call_service(Service service, MethodId method, EncodedMessage request) {
+    const ClusterMap& map = *connection_.get_map();
+    const TargetInfo& target = draw_element(map.targets);
+    const Address& meta_address = map.meta_nodes.front().address;
+    const std::map<Service, std::pair<Address, Route>> destinations = {
+        {Service::kShard, {meta_address, get_route(ShardId{1})}},
+        {Service::kRoot, {meta_address, get_route(kRootShard)}},
+        {Service::kTarget, {target.address, get_route(target.id)}},
+        {Service::kMetaNode, {meta_address, kNodeRoute}},
+        {Service::kStorageNode, {target.address, kNodeRoute}},
+        {Service::kReplicaHost, {meta_address, kReplicaRoute}},
+        {Service::kSessions, {meta_address, kSessionRoute}}};
+    const auto& [address, route] = destinations.at(service);
+    return connection_.get_rpc_client().call_encoded(address, route, method, std::move(request), {});
   }
 
-  Task<bool> send_keep_alive() {
-    auto request = draw_request<KeepAliveRequest>();
-    const Address address = get_replica_addresses(*connection_.get_map(), ShardId{1}).front();
-    co_return (co_await connection_.call_node(address, kSessionRoute, request)).has_value();
+  template <typename Request>
+  Task<bool> send_request(Service service) {
+    auto request = draw_request<Request>();
+    if (service == Service::kShard) co_return (co_await call_shard(std::move(request))).has_value();
+    co_return (co_await call_service(service, Request::kMethod, encode_message(request))).has_value();
   }
+
+  template <typename... Requests>
+  void add_senders(Service service) {
+    (senders_.emplace_back(std::bind_front(&RequestFuzzer::send_request<Requests>, this, service)), ...);
+    (methods_.emplace(service, Requests::kMethod), ...);
+  }
+
+  Task<bool> change_mirrors() { return send_request<ChangeMirrorsRequest>(Service::kShard); }
 
   Task<bool> create_inode() {
     CreateRequest request{.directory_id = draw_field<InodeId>(),
@@ -302,13 +295,13 @@ class RequestFuzzer {
 
   ClusterConnection& connection_;
   ShardCaller caller_;
+  std::vector<std::function<Task<bool>()>> senders_;
+  std::set<std::pair<Service, MethodId>> methods_;  // Of `senders_`.
   std::map<std::type_index, std::vector<uint64_t>> known_ids_;
 };
 
 Task<> fuzz_cluster(Simulator& simulator) {
-  SimulatedCluster cluster(
-      simulator,
-      {.meta_count = 1, .storage_count = kTargetCount, .thread_count = 1, .shard_count = kShardCount});
+  SimulatedCluster cluster(simulator, kClusterOptions);
   CO_ASSERT_OK(co_await cluster.start());
   RequestFuzzer fuzzer(cluster.get_connection());
   TaskGroup tasks;
@@ -324,6 +317,12 @@ Task<> fuzz_cluster(Simulator& simulator) {
   CO_ASSERT_ASSIGN(const CheckNamespaceReply check, co_await NamespaceClient(caller).check_namespace());
   EXPECT_EQ(check.violations, std::vector<std::string>());
   co_await sleep_for(10s);
+}
+
+SIMULATION_TEST(RequestFuzzing, SendsEveryRequestOfUserAndAdminKeys) {
+  SimulatedCluster cluster(simulator, kClusterOptions);
+  CO_ASSERT_OK(co_await cluster.start());
+  co_await RequestFuzzer(cluster.get_connection()).expect_senders_for_all_methods();
 }
 
 TEST(RequestFuzzing, NoRequestAbortsAServer) {

@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "protocol/file_messages.h"
+#include "replica/consistency_monitor.h"
 #include "runtime/runtime.h"
 
 namespace ridge {
@@ -20,7 +21,8 @@ void set_bit(std::string& bitmap, BlobId blob_id) {
 }
 
 void clear_bit(std::string& bitmap, BlobId blob_id) {
-  RIDGE_ASSERT(is_in_bitmap(bitmap, blob_id), "blob {} is deleted twice", blob_id);
+  if (!is_in_bitmap(bitmap, blob_id))
+    return report_inconsistency(fmt::format("blob {} is deleted twice", blob_id));
   char& byte = bitmap[get_index_in_grant(blob_id) / 8];
   byte = static_cast<char>(byte & ~get_bit_mask(blob_id));
   while (!bitmap.empty() && bitmap.back() == 0) bitmap.pop_back();
@@ -173,9 +175,9 @@ void GrantTable::mark_deleted(Transaction& transaction, std::span<const BlobId> 
     Record closed_record = is_open ? Record() : load_grant_record(transaction, grant_id);
     Record& record = is_open ? open_entry->second.record : closed_record;
     for (; blob_id != blob_ids.end() && get_grant_id(*blob_id) == grant_id; ++blob_id) {
+      if (is_in_bitmap(record.live_bitmap, *blob_id)) count_live_change(*blob_id, -1);
       clear_bit(record.live_bitmap, *blob_id);
       set_bit(record.deleted_bitmap, *blob_id);
-      count_live_change(*blob_id, -1);
     }
     if (is_open) {
       mark_dirty(grant_id, open_entry->second);

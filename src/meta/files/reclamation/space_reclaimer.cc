@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "meta/files/file_edit.h"
+#include "replica/consistency_monitor.h"
 
 namespace ridge {
 namespace {
@@ -103,7 +104,11 @@ void SpaceReclaimer::release_next_truncated_files(std::string& cursor) {
   for (const auto& [session_id, inode_id] : files) {
     if (state_.shard.is_session_alive(session_id)) continue;
     std::optional<Inode> inode = state_.find_file(*transaction, inode_id);
-    RIDGE_ASSERT(inode, "session {} truncated inode {}, which does not exist", session_id, inode_id);
+    if (!inode) {
+      report_inconsistency(fmt::format("the truncated inode {} does not exist", inode_id));
+      transaction->erase(make_key(FileKey::kTruncatedFile, session_id, inode_id));
+      continue;
+    }
     FileEdit edit(state_, *transaction, *inode);
     edit.get_editor().set_truncating_session({});
     edit.finish_and_store();

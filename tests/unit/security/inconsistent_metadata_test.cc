@@ -1,0 +1,88 @@
+// Stores records that break invariants, with the requests that only shards send to each other.
+
+#include "admin/cluster_admin.h"
+#include "meta/namespace/peer_messages.h"
+#include "protocol/lifecycle_messages.h"
+#include "replica/consistency_monitor.h"
+#include "unit/security/security_fixture.h"
+
+namespace ridge {
+namespace {
+
+class InconsistentMetadata : public SecurityFixture {
+ protected:
+  static constexpr ShardId kShardId{1};
+  static constexpr InodeId kDamagedId = make_inode_id(kShardId, 1'000'000);
+
+  Task<Status> commit_changes(ShardChanges changes) {
+    ConsistencyMonitor::should_abort = false;
+    RIDGE_CO_ASSIGN(const auto server, co_await ClusterConnection::connect(
+                                           cluster.get_connection_options({.role = Role::kServer})));
+    const TransactionId id{ShardId{2}, 1, 1'000'000};
+    RIDGE_CO_ASSIGN(const PrepareReply vote,
+                    co_await server->call_shard(kShardId, PrepareRequest{id, {}, std::move(changes)}));
+    RIDGE_CO_TRY(co_await server->call_shard(kShardId, FinishRequest{id, vote.token}));
+    co_return {};
+  }
+};
+
+SIMULATION_TEST_F(InconsistentMetadata, FailedCheckFailsItsRequestAndDiscardsItsWrites) {
+  CO_ASSERT_OK(co_await start());
+  const Inode file_without_mirrors{.id = kDamagedId, .mode = 0644, .links = {{kRootInode, "damaged"}}};
+  CO_ASSERT_OK(co_await commit_changes({.directory_creations = {{file_without_mirrors}}}));
+  NamespaceClient& names = admin->get_namespace();
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    EXPECT_ERROR(co_await admin->set_attributes({}, kDamagedId, {.mode = 0600, .size = 1}),
+                 ErrorCode::kCorrupt);
+    EXPECT_OK(co_await names.make_directory({}, kRootInode, fmt::format("directory-{}", attempt), 0755));
+  }
+  CO_ASSERT_ASSIGN(const InodeReply damaged, co_await names.get_inode({}, kDamagedId));
+  EXPECT_EQ(damaged.attributes.mode, 0644);
+  EXPECT_EQ(damaged.attributes.size, 0);
+  CO_ASSERT_ASSIGN(const FileContents contents, co_await owner->get_file({}, private_link));
+  EXPECT_EQ(contents.data.to_string(), kPrivateText);
+}
+
+SIMULATION_TEST_F(InconsistentMetadata, CommittedChangeOfAMissingDirectoryIsSkippedAndInTheStatus) {
+  CO_ASSERT_OK(co_await start());
+  const Inode directory{.id = kDamagedId, .type = FileType::kDirectory, .directory = DirectoryState()};
+  CO_ASSERT_OK(co_await commit_changes({.directory_creations = {{directory}}}));
+  CO_ASSERT_OK(
+      co_await commit_changes({.directory_removals = {{kDamagedId}}, .directory_updates = {{kDamagedId}}}));
+  CO_ASSERT_ASSIGN(const ShardStatus status, co_await get_file_status(cluster.get_connection()));
+  EXPECT_THAT(
+      status.inconsistencies,
+      testing::ElementsAre(testing::HasSubstr(fmt::format("inode {} of a committed change", kDamagedId))));
+}
+
+// Each rule records the groups of its author.
+SIMULATION_TEST_F(InconsistentMetadata, LifecycleRulesBeyondTheirSizeLimitAreRefused) {
+  CO_ASSERT_OK(co_await start());
+  Credentials author;
+  for (uint32_t index = 0; index < 60'000; ++index)
+    author.supplementary_group_ids.push_back(1'500'000'000 + index);
+  const auto set_rule = [&](InodeId directory_id) {
+    return admin->get_shard_caller().call_mutation(
+        kLifecycleShard, SetLifecycleRuleRequest{.header = {author},
+                                                 .directory_id = directory_id,
+                                                 .actions = LifecycleActions{.expiry_delay = 24h}});
+  };
+  std::map<uint32_t, int> rule_counts;  // By uid.
+  for (const uint32_t user_id : {1001, 0}) {
+    author.user_id = user_id;
+    for (int& rule_count = rule_counts[user_id];; ++rule_count) {
+      CO_ASSERT_ASSIGN(const InodeReply directory,
+                       co_await admin->get_namespace().make_directory(
+                           {user_id}, kRootInode, fmt::format("{}-{}", user_id, rule_count), 0755));
+      const Result<EmptyReply> reply = co_await set_rule(directory.attributes.inode_id);
+      if (reply) continue;
+      EXPECT_ERROR(reply, ErrorCode::kTooLarge);
+      break;
+    }
+  }
+  EXPECT_EQ(rule_counts[1001], 2);
+  EXPECT_GT(rule_counts[0], 16);
+}
+
+}  // namespace
+}  // namespace ridge
