@@ -11,7 +11,7 @@ Task<Status> TrashReader::visit_subdirectories(std::string path, InodeId directo
   if (!names.empty()) {
     Result<InodeReply> child = co_await client.lookup(options_.credentials, directory_id, names.front());
     path += "/" + names.front();
-    if (child && child->attributes.type == FileType::kSymlink && names.size() > 1)
+    if (child && child->attributes.type == FileType::kSymlink && (names.size() > 1 || follows_last_name_))
       child = co_await resolve_path(client, options_.credentials, path);
     if (child.has_error_code(ErrorCode::kNotFound)) co_return {};
     RIDGE_CO_TRY(child);

@@ -21,7 +21,9 @@ class TrashReader {
  public:
   using SubdirectoryVisitor = std::function<Task<>(const std::string& name, InodeId inode_id)>;
 
-  TrashReader(Client& client, TrashWalkOptions options) : client_(client), options_(std::move(options)) {}
+  // `follows_last_name` says that the walk's path ends with a slash, so a symbolic link there is followed.
+  TrashReader(Client& client, TrashWalkOptions options, bool follows_last_name = false)
+      : client_(client), options_(std::move(options)), follows_last_name_(follows_last_name) {}
 
   // Visits the present subdirectories that `names` selects.
   Task<Status> visit_subdirectories(std::string path, InodeId directory_id, RemainingNames names,
@@ -45,6 +47,7 @@ class TrashReader {
 
   Client& client_;
   TrashWalkOptions options_;
+  bool follows_last_name_;
   bool is_stopped_ = false;
 };
 

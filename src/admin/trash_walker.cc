@@ -107,7 +107,7 @@ Task<Status> walk_trash(Client& client, std::string path, TrashWalkOptions optio
   std::erase(names, ".");
   if (std::ranges::count(names, "..") > 0)
     co_return Error{ErrorCode::kInvalidArgument, "a path in the trash cannot contain '..'"};
-  TrashReader reader(client, std::move(options));
+  TrashReader reader(client, std::move(options), path.ends_with('/') || path.ends_with("/."));
   TrashWalker walker(reader);
   if (reader.get_options().action == TrashAction::kRestore)
     co_await restore_trash(reader, names);

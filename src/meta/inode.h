@@ -56,7 +56,7 @@ struct Inode {
   bool is_linkable = false;       // It was created without a name, and has not had one yet.
   InodeId former_directory_id{};  // Where a file without a name was created or last had one.
   uint64_t size_at_unlink = 0;  // Of a file that has lost its last name. Quotas count only its later growth.
-  // The file's data_generation when it last gained readers. Earlier contents are only for its owner.
+  // The file's data_generation when it last gained readers. See get_mode_for_generation().
   // UINT64_MAX if another session had it open then, because any later commit may hold writes from before.
   Generation disclosed_generation = 0;
   uint64_t modification_count = 0;  // See Attributes.

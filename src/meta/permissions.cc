@@ -224,11 +224,6 @@ WallTime select_modification_time(const Caller& caller, const Inode& inode,
   return requested_time && check_owner(caller, inode) ? *requested_time : now;
 }
 
-uint32_t get_mode_for_generation(const Inode& inode, Generation generation, bool is_open) {
-  const bool may_be_overwritten = generation < inode.contents.layout.data_generation || is_open;
-  return may_be_overwritten && generation < inode.disclosed_generation ? inode.mode & S_IRWXU : inode.mode;
-}
-
 FileLayout redact_layout(const Caller& caller, FileLayout layout) {
   if (caller.is_user_key) layout.truncating_session_id = {};
   return layout;

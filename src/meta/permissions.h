@@ -48,10 +48,6 @@ Status apply_attribute_change(const Caller& caller, const AttributeChange& chang
 // Returns `requested_time` if it is set and `caller` may set the inode's times, and otherwise `now`.
 WallTime select_modification_time(const Caller& caller, const Inode& inode,
                                   std::optional<WallTime> requested_time, WallTime now);
-// Returns the mode for a file that gets the contents which `inode` had at `generation`. It gives them to no
-// user who has gained access since. While `inode` is open, unsynced writes may have overwritten its present
-// contents.
-uint32_t get_mode_for_generation(const Inode& inode, Generation generation, bool is_open);
 
 // Returns `layout` for a reply. A user key must not learn another client's session id, which it could
 // register first on another shard.

@@ -1,5 +1,7 @@
 #include "monitoring/cluster_monitor.h"
 
+#include <sys/stat.h>
+
 #include "admin/cluster_admin.h"
 #include "client/namespace/path_resolution.h"
 #include "monitoring/metrics.h"
@@ -23,6 +25,20 @@ HttpResponse make_json_response(const Json& value) {
 HttpResponse make_error_response(const Error& error) {
   const bool is_transient = error.code == ErrorCode::kTimeout || error.code == ErrorCode::kUnreachable;
   return {.status = is_transient ? 503U : 404U, .body = escape_for_terminal(error.message) + '\n'};
+}
+
+// Checks the directories above the name that `path` leads to. Their group or ACL may deny what others have.
+Task<Status> check_path_is_public(NamespaceClient& names, std::string path) {
+  constexpr uint32_t kSearchBits = S_IXGRP | S_IXOTH;
+  RIDGE_CO_ASSIGN(const Link link, co_await resolve_parent(names, {}, std::move(path), SymlinkMode::kFollow));
+  for (InodeId directory_id = link.directory_id;;) {
+    RIDGE_CO_ASSIGN(const InodeReply reply, co_await names.get_inode({}, directory_id));
+    const Attributes& directory = reply.attributes;
+    if ((restrict_mode_to_acl(directory.mode, directory.acl_entries) & kSearchBits) != kSearchBits)
+      co_return Error{ErrorCode::kPermissionDenied, "permission denied: not every user may search the path"};
+    if (directory_id == kRootInode) co_return {};
+    directory_id = directory.parent_id;
+  }
 }
 
 }  // namespace
@@ -76,6 +92,8 @@ Task<HttpResponse> ClusterMonitor::describe_file(std::string path) {
   if (!inode) co_return make_error_response(inode.error());
   if (inode->attributes.type != FileType::kRegular)
     co_return make_error_response({ErrorCode::kInvalidArgument, "not a regular file"});
+  if (const Status status = co_await check_path_is_public(names_, path); !status)
+    co_return make_error_response(status.error());
   const Result<LayoutReport> report = co_await file_admin_.describe_layout(inode->attributes.inode_id);
   co_return report ? make_json_response(convert_layout_to_json(path, *report))
                    : make_error_response(report.error());

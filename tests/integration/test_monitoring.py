@@ -176,6 +176,21 @@ def test_layout_below_a_private_directory_is_hidden(
         assert "permission" in text.lower()
 
 
+@pytest.mark.parametrize("restriction", [("setfacl", "-m", "u:1002:---"), ("chmod", "705")])
+def test_layout_below_a_directory_that_excludes_some_users_is_hidden(
+    shared_cluster: Cluster, store_directory: str, tmp_path: Path, restriction: tuple[str, ...]
+) -> None:
+    (tmp_path / "project/run").mkdir(parents=True)
+    (tmp_path / "project/run/file").write_text("secret")
+    (tmp_path / "project").chmod(0o755)
+    subprocess.run([*restriction, tmp_path / "project"], check=True)
+    shared_cluster.run("cp", "-r", "-p", tmp_path / "project", f"ridge:{store_directory}")
+    address = get_http_address(shared_cluster, "meta-1")
+    status, text = fetch_page(address, f"/api/layout?path={store_directory}/project/run/file")
+    assert status != 200
+    assert "permission" in text.lower()
+
+
 def test_server_is_read_only_and_bounded(shared_cluster: Cluster) -> None:
     address = get_http_address(shared_cluster, "meta-2")
     assert fetch_page(address, "/", method="POST")[0] == 405

@@ -9,6 +9,7 @@ import pytest
 from acl_support import create_archive_tree, describe_archive_tree
 from file_trees import MIB
 from harness import wait_until
+from known_issues import check_outcome, mark_known_issue
 from test_backup import restore_node
 from test_security import create_user, make_public_directory
 
@@ -316,3 +317,27 @@ def test_backup_diff_names_a_new_file_that_left_the_trash(start_cluster, tmp_pat
     cluster.run_local("up")
     rows = cluster.run_json("backup", "diff", tmp_path / "backup", "--disks-are-current")
     assert [(row["change"], row["path"]) for row in rows] == [("created", "/restored")]
+
+
+@pytest.mark.parametrize("suffix", ["/", "/."])
+def test_final_slash_follows_a_link(shared_cluster, shared_mounts, store_directory, suffix):
+    root = shared_mounts[0] / store_directory[1:]
+    (root / "run").mkdir()
+    (root / "latest").symlink_to("run")
+    (root / "run/result").write_bytes(b"result")
+    (root / "run/result").unlink()
+    assert list_trash(shared_cluster, root / "latest") == []
+    for path in (f"{root}/latest{suffix}", f"ridge:{store_directory}/latest{suffix}"):
+        assert [os.path.basename(entry) for entry in list_trash(shared_cluster, path)] == ["result"]
+    shared_cluster.run("trash", "restore", f"ridge:{store_directory}/latest{suffix}")
+    assert (root / "run/result").read_bytes() == b"result"
+
+
+@mark_known_issue("the trash keeps only the last 1,000 removed names of one file")
+def test_trash_keeps_all_names_of_a_file(shared_cluster, shared_mounts, store_directory):
+    root = shared_mounts[0] / store_directory[1:]
+    (root / "file").touch()
+    for _ in range(1001):
+        os.link(root / "file", root / "link")
+        (root / "link").unlink()
+    check_outcome(len(list_trash(shared_cluster, root / "link")), 1001)

@@ -56,3 +56,14 @@ def test_writer_purges_only_the_oldest_files_of_its_full_target(start_cluster, f
         assert 0 < len(remaining_paths) < len(full_target_paths)
         assert remaining_paths == full_target_paths[-len(remaining_paths):]
     cluster.run("fsck")
+
+
+def test_writer_keeps_the_trash_whose_blobs_a_restore_retains(start_cluster, tmp_path):
+    cluster = start_cluster("--capacity", "32M", storage_count=2, has_trash=True)
+    cluster.run("policy", "set", "ridge:/", "-N", 2, "--sync", "immediate")
+    paths = write_files(cluster, "old", 4, MIB // 4)
+    cluster.run("rm", *(f"ridge:{path}" for path in paths))
+    cluster.run("backup", "create", tmp_path / "backup")
+    cluster.restore_backup(tmp_path / "backup")
+    fill_cluster(cluster)
+    assert sorted(list_trash(cluster)) == paths

@@ -128,6 +128,11 @@ Status FileStore::check_upload(Transaction& transaction, const Inode& inode) {
 
 void FileStore::record_move(InodeId inode_id) { implementation_->move_log.record_move(inode_id); }
 
+bool FileStore::are_blobs_retained(const Inode& inode) const {
+  return inode.contents.is_deletion_restored &&
+         implementation_->state->changes.get_state().newer_blob_retention > 0s;
+}
+
 void FileStore::delete_file(Transaction& transaction, Inode& inode) {
   if (!FileEdit(*implementation_->state, transaction, inode).erase_file()) {
     implementation_->space_reclaimer.add_deleted_file(transaction, inode.id);

@@ -44,6 +44,8 @@ class FileStore {
   void set_trashed(Inode& inode, bool is_trashed);
   // Call it when an inode of any type is renamed or linked, so that a wait for its tree finds it.
   void record_move(InodeId inode_id);
+  // True if delete_file() would free no space yet, because another backup than the restored one may have it.
+  bool are_blobs_retained(const Inode& inode) const;
   // Takes over the contents of an inode that the caller erases in this transaction.
   void delete_file(Transaction& transaction, Inode& inode);
 

@@ -1,22 +1,10 @@
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
+#include "meta/restore_permissions.h"
 
 namespace ridge {
 namespace {
-
-// Linux's fs.protected_hardlinks rule: a link must not pin a file that its creator could not change.
-Status check_link_target(const Caller& caller, const Attributes& target) {
-  if (target.type == FileType::kDirectory) {
-    return make_error(ErrorCode::kNotPermitted, "a directory cannot have a hard link");
-  }
-  if (may_act_as_owner(caller, target) ||
-      (target.type == FileType::kRegular && check_access(caller, target, kReadAccess | kWriteAccess))) {
-    return {};
-  }
-  return make_error(ErrorCode::kNotPermitted, "uid {} neither owns the file nor may read and write it",
-                    caller.credentials.user_id);
-}
 
 // Sets `target` to the attributes that the inode will have.
 Task<Status> plan_link(Namespace& services, Plan& plan, const LinkRequest& request, Attributes& target) {

@@ -38,6 +38,7 @@ struct TrashOrder {
   Duration retention{};
   uint32_t user_id = 0;               // Who removed it.
   Permissions directory_permissions;  // Of the name's directory at that time.
+  WallTime time;  // See InspectEntryReply. If it is zero, the inode's shard dates the entry.
 };
 
 // Updates the names that an inode records. A file that loses its last name is deleted once it is not open.
@@ -155,6 +156,9 @@ struct InspectEntryReply {
   Attributes directory;  // Of the name's partition.
   bool is_removal_restricted = false;
   Duration trash_retention{};  // Of the directory.
+  // When the name's shard read the entry. It dates a removal, so that one clock orders the versions of a
+  // name, however late their inodes' shards learn of it. Zero before format version 6.
+  WallTime time;
 };
 
 // Reads a name on behalf of `caller`, who must be able to reach and search its directory. Safe to retry.

@@ -1,5 +1,6 @@
 #include "meta/namespace/planning.h"
 
+#include "base/format_version.h"
 #include "meta/namespace/changes.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
@@ -12,9 +13,10 @@ Result<InspectEntryReply> read_entry(Namespace& services, Transaction& transacti
                                      const Link& link) {
   RequestContext context{transaction, caller, SessionId{}, WallTime{}};
   RIDGE_ASSIGN(const NameSlot slot, find_name(services, context, link.directory_id, link.name));
-  return InspectEntryReply{slot.entry, get_attributes(*slot.directory),
-                           is_removal_restricted(caller, *slot.directory),
-                           slot.directory->directory->trash_retention};
+  const bool has_time = is_feature_enabled(Feature::kFormatVersion6, services.shard.get_map().format_version);
+  return InspectEntryReply{
+      slot.entry, get_attributes(*slot.directory), is_removal_restricted(caller, *slot.directory),
+      slot.directory->directory->trash_retention, has_time ? get_runtime().get_wall_time() : WallTime()};
 }
 
 Result<InspectEntryReply> inspect_local_entry(Namespace& services, const Caller& caller, const Link& link) {
@@ -92,7 +94,7 @@ Task<Status> plan_unlinking(Namespace& services, Plan& plan, const Link& link,
   const InodeId inode_id = inspection.entry.inode_id;
   if (!inspection.entry.exists()) co_return {};
   const TrashOrder trash_order{inspection.trash_retention, plan.caller.credentials.user_id,
-                               get_permissions(inspection.directory)};
+                               get_permissions(inspection.directory), inspection.time};
   if (!inspection.entry.is_directory()) {
     plan.changes[get_shard_id(inode_id)].link_changes.push_back(
         {.inode_id = inode_id,

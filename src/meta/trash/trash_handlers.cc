@@ -1,5 +1,6 @@
 #include "meta/trash/trash_handlers.h"
 
+#include "base/format_version.h"
 #include "base/simulation_hooks.h"
 #include "meta/audit_scope.h"
 #include "meta/intent_locks.h"
@@ -9,6 +10,7 @@
 #include "meta/namespace/planning.h"
 #include "meta/quota/quota_enforcer.h"
 #include "meta/records.h"
+#include "meta/restore_permissions.h"
 
 namespace ridge {
 namespace {
@@ -16,9 +18,9 @@ namespace {
 constexpr size_t kListPageSize = 512;
 constexpr AccessMask kListAccess = kReadAccess | kExecuteAccess;
 
-enum class TrashRight : uint8_t { kList = 0, kRestore, kPurge };
+enum class TrashRight : uint8_t { kList = 0, kRestore, kPurge, kListAsOwner };
 
-// A token for kList names only the directory's inode.
+// A token for a listing names only the directory's inode.
 std::string issue_token(const Shard& shard, const Identity& identity, TrashRight right,
                         const TrashEntryId& id) {
   return shard.get_capabilities().issue_token(identity,
@@ -29,17 +31,28 @@ bool has_access(const Caller& caller, const Permissions& permissions, AccessMask
   return is_privileged(caller) || find_denied_access(caller.credentials, permissions, access) == 0;
 }
 
+// Whether the caller owns the listed directory now, or did when that was removed. Before format version 6 a
+// token does not tell, and the owner at the removal of each entry counts.
+using DirectoryOwnership = std::optional<bool>;
+
+bool has_owner_tokens(const Shard& shard) {
+  return is_feature_enabled(Feature::kFormatVersion6, shard.get_map().format_version);
+}
+
 // Returns nullopt if the caller may not see the entry. `access` is what the request needs of the directory.
 std::optional<TrashListing> describe_entry(Shard& shard, const Identity& identity, RequestContext& context,
-                                           const TrashRecord& record, AccessMask access) {
+                                           const TrashRecord& record, AccessMask access,
+                                           DirectoryOwnership ownership) {
   const Caller& caller = context.caller;
   const TrashEntryId& id = record.id;
   const Result<Inode> inode = record.directory ? Result<Inode>(*record.directory)
                                                : shard.get_inodes().load(context.transaction, id.inode_id);
   if (!inode || !has_access(caller, record.order.directory_permissions, access)) return std::nullopt;
   const uint32_t user_id = caller.credentials.user_id;
-  const bool may_purge = is_privileged(caller) || user_id == inode->user_id ||
-                         user_id == record.order.directory_permissions.user_id;
+  const bool owns_directory = ownership.value_or(user_id == record.order.directory_permissions.user_id);
+  // An alias stands for the listed directory.
+  const bool owns_inode = id.is_alias() && ownership ? *ownership : user_id == inode->user_id;
+  const bool may_purge = is_privileged(caller) || owns_inode || owns_directory;
   const bool may_restore = may_purge || user_id == record.order.user_id;
   const bool may_list = inode->directory && has_access(caller, get_permissions(*inode), kListAccess);
   if (!may_restore && !may_list) return std::nullopt;
@@ -50,8 +63,9 @@ std::optional<TrashListing> describe_entry(Shard& shard, const Identity& identit
   listing.is_lost = inode->contents.layout.chunk_counts.lost > 0;
   if (may_restore) listing.restore_token = issue_token(shard, identity, TrashRight::kRestore, id);
   if (may_purge) listing.purge_token = issue_token(shard, identity, TrashRight::kPurge, id);
-  if (may_list)
-    listing.list_token = issue_token(shard, identity, TrashRight::kList, {.inode_id = id.inode_id});
+  const TrashRight list_right =
+      owns_inode && has_owner_tokens(shard) ? TrashRight::kListAsOwner : TrashRight::kList;
+  if (may_list) listing.list_token = issue_token(shard, identity, list_right, {.inode_id = id.inode_id});
   return listing;
 }
 
@@ -62,28 +76,35 @@ Status check_token(const Shard& shard, const Identity& identity, TrashRight righ
                     "permission denied: the trash entry belongs to another user");
 }
 
-Task<Status> check_listing(Namespace& services, const Identity& identity, const ListTrashRequest& request,
-                           AccessMask access) {
+Task<Result<DirectoryOwnership>> check_listing(Namespace& services, const Identity& identity,
+                                               const ListTrashRequest& request, AccessMask access) {
   Shard& shard = services.shard;
   if (!request.list_token.empty()) {
-    co_return check_token(shard, identity, TrashRight::kList, {.inode_id = request.directory_id},
-                          request.list_token);
+    const TrashEntryId id{.inode_id = request.directory_id};
+    if (check_token(shard, identity, TrashRight::kListAsOwner, id, request.list_token))
+      co_return DirectoryOwnership(true);
+    RIDGE_CO_TRY(check_token(shard, identity, TrashRight::kList, id, request.list_token));
+    co_return has_owner_tokens(shard) ? DirectoryOwnership(false) : DirectoryOwnership();
   }
   const Caller caller = make_caller(identity, request.header.credentials);
-  if (is_privileged(caller)) co_return {};
+  if (is_privileged(caller)) co_return DirectoryOwnership(true);
   if (get_shard_id(request.directory_id) == kRootShard)
     co_return make_error(ErrorCode::kInvalidArgument, "directory_id {} is invalid", request.directory_id);
   RIDGE_CO_TRY(co_await shard.check_reachability(caller, request.directory_id));
   RIDGE_CO_ASSIGN(const InodeReply directory,
                   co_await shard.get_connection().call_shard(
                       get_shard_id(request.directory_id), GetInodeRequest{.inode_id = request.directory_id}));
-  co_return check_access(caller, directory.attributes, access);
+  RIDGE_CO_TRY(check_access(caller, directory.attributes, access));
+  co_return DirectoryOwnership(caller.credentials.user_id == directory.attributes.user_id);
 }
 
 Task<Result<ListTrashRequest::Reply>> handle_list(Namespace& services, const Identity& identity,
                                                   ListTrashRequest request) {
   const AccessMask access = request.name.empty() ? kListAccess : kExecuteAccess;
-  RIDGE_CO_TRY(co_await check_listing(services, identity, request, access));
+  RIDGE_CO_ASSIGN(const DirectoryOwnership ownership,
+                  co_await check_listing(services, identity, request, access));
+  // A removal that another shard has committed may still have to add its entry here.
+  co_await services.participant.wait_for_prepared_transactions();
   std::vector<std::string> prefixes(1);
   if (!request.name.empty())
     prefixes = {make_trash_position(request.name), make_trash_position(std::string_view())};
@@ -95,7 +116,7 @@ Task<Result<ListTrashRequest::Reply>> handle_list(Namespace& services, const Ide
       const std::vector<TrashRecord> records = TrashTable::list_entries(
           context.transaction, request.directory_id, prefix, position, kListPageSize);
       for (const TrashRecord& record : records) {
-        if (auto listing = describe_entry(services.shard, identity, context, record, access))
+        if (auto listing = describe_entry(services.shard, identity, context, record, access, ownership))
           reply.entries.push_back(std::move(*listing));
       }
       if (!records.empty()) position = make_trash_position(records.back().id) + '\0';
@@ -122,11 +143,17 @@ Result<TrashRecord> load_entry(Transaction& transaction, const TrashEntryId& id)
   return make_error(ErrorCode::kNotFound, "{} is no longer in the trash", quote_name(id.link.name));
 }
 
-// The result of planning the restore of a directory.
-struct RestoredDirectory {
-  InodeId inode_id{};
-  bool is_new = false;
+// The result of planning a restore.
+struct RestorePlan {
+  Permissions destination_permissions;
+  InodeId directory_id{};  // Of a restored directory.
+  bool is_new_directory = false;
 };
+
+NameRemoval get_removal(const TrashRecord& record) {
+  return {record.change_time != WallTime() ? record.change_time : record.id.deletion_time,
+          record.order.directory_permissions};
+}
 
 Task<Status> plan_merge(Namespace& services, Plan& plan, const Inode& removed, const Link& link,
                         const InspectEntryReply& inspection) {
@@ -134,15 +161,11 @@ Task<Status> plan_merge(Namespace& services, Plan& plan, const Inode& removed, c
   if (present.has_error_code(ErrorCode::kStaleHandle))
     co_return Error{ErrorCode::kConflict, present.error().message};
   RIDGE_CO_TRY(present);
-  const auto get_search_permissions = [](Permissions permissions) {
-    permissions.mode = (permissions.mode & 0111) << 2;
-    return permissions;
-  };
   const Permissions before = get_permissions(removed);
   const Permissions after = get_permissions(*present);
   const bool has_same_acl = before.acl_entries == after.acl_entries;
   if (before.user_id == after.user_id && has_same_acl && !may_add_readers(before, after) &&
-      !may_add_readers(get_search_permissions(before), get_search_permissions(after)))
+      !may_add_searchers(before, after))
     co_return check_access(plan.caller, *present, kWriteAccess | kExecuteAccess);
   co_return make_error(ErrorCode::kRefused,
                        "the directory {} exists, and gives other users access than the removed one (owner "
@@ -151,15 +174,21 @@ Task<Status> plan_merge(Namespace& services, Plan& plan, const Inode& removed, c
 }
 
 Task<Status> plan_restore(Namespace& services, Plan& plan, const RestoreTrashRequest& request,
-                          RestoredDirectory& restored) {
+                          RestorePlan& restored) {
   Shard& shard = services.shard;
   const Link link{request.destination_id, request.id.link.name};
   RIDGE_CO_TRY(validate_name(link.name));
   Result<TrashRecord> record = load_entry(*BackgroundTransaction(shard.get_leadership()), request.id);
   RIDGE_CO_TRY(record);
   RIDGE_CO_ASSIGN(const InspectEntryReply inspection, co_await inspect_entry(services, plan, link));
+  restored = {get_permissions(inspection.directory)};
+  if (record->directory) {
+    Inode& directory = *record->directory;
+    RIDGE_CO_ASSIGN(directory.mode, get_mode_for_restored_name(plan.caller, directory, get_removal(*record),
+                                                               restored.destination_permissions));
+  }
   if (record->directory && inspection.entry.is_directory()) {
-    restored = {inspection.entry.inode_id};
+    restored.directory_id = inspection.entry.inode_id;
     co_return co_await plan_merge(services, plan, *record->directory, link, inspection);
   }
   if (inspection.entry.exists()) co_return make_exists_error(link.name);
@@ -178,7 +207,8 @@ Task<Status> plan_restore(Namespace& services, Plan& plan, const RestoreTrashReq
   directory.change_time = get_runtime().get_wall_time();
   directory.directory = DirectoryState{.policy = directory.directory->policy,
                                        .trash_retention = directory.directory->trash_retention};
-  restored = {directory.id, true};
+  restored.directory_id = directory.id;
+  restored.is_new_directory = true;
   plan_entry_change(services, plan, link, inspection, {directory.id, FileType::kDirectory});
   plan.changes[shard.get_id()].directory_creations.push_back({std::move(directory)});
   co_return {};
@@ -218,7 +248,7 @@ Task<Result<RestoreTrashRequest::Reply>> handle_restore(Namespace& services, con
                                                         RestoreTrashRequest request) {
   RIDGE_CO_TRY(
       check_token(services.shard, identity, TrashRight::kRestore, request.id, request.restore_token));
-  RestoredDirectory restored;
+  RestorePlan restored;
   // A dry run aborts its transaction with this error, after the last check.
   const Error dry_run_abort{ErrorCode::kInterrupted, "the dry run has passed all checks"};
   const auto decide = [&](RequestContext& context) -> Result<RestoreTrashRequest::Reply> {
@@ -226,6 +256,8 @@ Task<Result<RestoreTrashRequest::Reply>> handle_restore(Namespace& services, con
     if (!record.directory) {
       const Link link{request.destination_id, request.id.link.name};
       RIDGE_ASSIGN(Inode inode, load_restorable_inode(services.shard, context.transaction, record, link));
+      RIDGE_ASSIGN(inode.mode, get_mode_for_restored_name(context.caller, inode, get_removal(record),
+                                                          restored.destination_permissions));
       if (request.is_dry_run) return dry_run_abort;
       services.lifetime.get_trash().erase_entry(context.transaction, record, inode);
       apply_link_change(services, context, inode, {.inode_id = inode.id, .added_link = link});
@@ -233,16 +265,17 @@ Task<Result<RestoreTrashRequest::Reply>> handle_restore(Namespace& services, con
       return RestoreTrashRequest::Reply{request.id.inode_id};
     }
     if (request.is_dry_run) return dry_run_abort;
-    if (restored.is_new) copy_xattrs(context.transaction, request.id.inode_id, restored.inode_id);
+    if (restored.is_new_directory)
+      copy_xattrs(context.transaction, request.id.inode_id, restored.directory_id);
     services.lifetime.get_trash().replace_with_alias(context.transaction, std::move(record),
-                                                     restored.inode_id);
-    return RestoreTrashRequest::Reply{restored.inode_id};
+                                                     restored.directory_id);
+    return RestoreTrashRequest::Reply{restored.directory_id};
   };
   Result<RestoreTrashRequest::Reply> reply = co_await run_planned<RestoreTrashRequest::Reply>(
       services.coordinator, identity, request.header, InodeId{},
       [&](Plan& plan) { return plan_restore(services, plan, request, restored); }, decide);
   if (request.is_dry_run && reply.has_error_code(dry_run_abort.code))
-    co_return RestoreTrashRequest::Reply{restored.is_new ? InodeId{} : restored.inode_id};
+    co_return RestoreTrashRequest::Reply{restored.is_new_directory ? InodeId{} : restored.directory_id};
   co_return reply;
 }
 

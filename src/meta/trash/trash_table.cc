@@ -1,7 +1,5 @@
 #include "meta/trash/trash_table.h"
 
-#include <spdlog/spdlog.h>
-
 #include <cmath>
 
 #include "base/simulation_hooks.h"
@@ -9,6 +7,7 @@
 #include "meta/files/target_index.h"
 #include "meta/namespace/operations.h"
 #include "meta/records.h"
+#include "replica/consistency_monitor.h"
 
 namespace ridge {
 namespace {
@@ -153,14 +152,20 @@ void TrashTable::put_record(Transaction& transaction, const TrashRecord& record)
 
 void TrashTable::add_entry(RequestContext& context, Inode& inode, const Link& link, const TrashOrder& order) {
   TrashRecord record{{link, context.now, inode.id}, order};
+  if (order.time != WallTime()) {
+    record.id.deletion_time = std::exchange(record.order.time, {});
+    record.change_time = context.now;
+  }
   if (inode.directory) {
     record.directory = inode;
     inode.xattr_list_size = 0;  // The record now owns the attributes.
   } else {
     if (inode.trashed_links.size() >= kMaxLinkCount) erase_entries(context.transaction, inode, 1);
     // The entries of an inode have distinct keys, whatever the clock does.
-    if (!inode.trashed_links.empty())
-      record.id.deletion_time = std::max(context.now, inode.trashed_links.back().deletion_time + Duration(1));
+    if (!inode.trashed_links.empty()) {
+      record.id.deletion_time =
+          std::max(record.id.deletion_time, inode.trashed_links.back().deletion_time + Duration(1));
+    }
     inode.trashed_links.push_back({link, record.id.deletion_time});
   }
   put_record(context.transaction, record);
@@ -212,13 +217,18 @@ bool TrashTable::retain_inode(Transaction& transaction, Inode& inode) {
 
 void TrashTable::release_inode(Transaction& transaction, Inode& inode) {
   if (!inode.is_trashed) return;
-  for (const auto& [pool_id, byte_count] : std::exchange(inode.trash_charges, {})) {
-    transaction.erase(make_age_key(pool_id, inode.trashed_links.back().deletion_time, inode.id));
-    stored_bytes_[pool_id] -= byte_count;
-    if (stored_bytes_[pool_id] == 0) stored_bytes_.erase(pool_id);
-    is_dirty_ = true;
+  for (const TrashCharge& charge : std::exchange(inode.trash_charges, {})) {
+    transaction.erase(make_age_key(charge.pool_id, inode.trashed_links.back().deletion_time, inode.id));
+    remove_charge(charge);
   }
   files_.set_trashed(inode, false);
+}
+
+void TrashTable::remove_charge(const TrashCharge& charge) {
+  uint64_t& byte_count = stored_bytes_[charge.pool_id];
+  byte_count -= std::min(byte_count, charge.stored_bytes);
+  if (byte_count == 0) stored_bytes_.erase(charge.pool_id);
+  is_dirty_ = true;
 }
 
 void TrashTable::expire_directory(Transaction& transaction, TrashRecord record) {
@@ -247,11 +257,18 @@ void TrashTable::purge_entry(Transaction& transaction, const TrashRecord& record
 }
 
 void TrashTable::purge_file(Transaction& transaction, PoolId pool_id, const TrashedFile& file) {
-  if (!transaction.get(make_age_key(pool_id, file.deletion_time, file.inode_id))) return;
+  const std::string key = make_age_key(pool_id, file.deletion_time, file.inode_id);
+  const auto indexed_file = load_record<TrashedFile>(transaction, key);
+  if (!indexed_file) return;
+  Result<Inode> inode = shard_.get_inodes().load(transaction, file.inode_id);
+  if (!inode || !inode->is_trashed) {
+    report_inconsistency(fmt::format("the trash counted inode {}, which it does not keep", file.inode_id));
+    transaction.erase(key);
+    return remove_charge({pool_id, indexed_file->stored_bytes});
+  }
   RIDGE_RECORD_BRANCH("trash purged for space");
-  Inode inode = expect_value(shard_.get_inodes().load(transaction, file.inode_id));
-  erase_entries(transaction, inode, inode.trashed_links.size());
-  lifetime_.erase_inode(transaction, inode);
+  erase_entries(transaction, *inode, inode->trashed_links.size());
+  lifetime_.erase_inode(transaction, *inode);
 }
 
 std::optional<TrashRecord> TrashTable::find_entry(Transaction& transaction, const TrashEntryId& id) {
@@ -294,7 +311,7 @@ std::vector<TrashRecord> TrashTable::list_expiring_entries(Transaction& transact
         continue;
       }
       // Release 0.5.0 could leave a key whose entry is purged, or has another key.
-      spdlog::warn("erased an expiry key of the trash that belongs to no entry");
+      report_inconsistency("an expiry key of the trash belonged to no entry, and was erased");
       transaction.erase(key);
     }
   }
@@ -319,11 +336,14 @@ SurveyTrashRequest::Reply TrashTable::survey_files(Transaction& transaction,
   if (request.target_ids.empty()) return reply;
   const TargetSet target_ids(request.target_ids.begin(), request.target_ids.end());
   for (TrashedFile& file : reply.oldest_files) {
-    const Inode inode = expect_value(shard_.get_inodes().load(transaction, file.inode_id));
+    const Result<Inode> inode = shard_.get_inodes().load(transaction, file.inode_id);
+    if (!inode) report_inconsistency(fmt::format("inode {} of the trash does not exist", file.inode_id));
+    file.stored_bytes = 0;
+    if (!inode || files_.are_blobs_retained(*inode)) continue;
     uint64_t byte_count = 0;
-    for (const TrashCharge& charge : inode.trash_charges) byte_count += charge.stored_bytes;
+    for (const TrashCharge& charge : inode->trash_charges) byte_count += charge.stored_bytes;
     file.stored_bytes = static_cast<uint64_t>(
-        std::ceil(static_cast<double>(byte_count) * measure_target_share(transaction, inode, target_ids)));
+        std::ceil(static_cast<double>(byte_count) * measure_target_share(transaction, *inode, target_ids)));
   }
   std::erase_if(reply.oldest_files, [](const TrashedFile& file) { return file.stored_bytes == 0; });
   return reply;

@@ -17,6 +17,8 @@ struct TrashRecord {
   TrashOrder order;
   std::optional<Inode> directory;  // The removed directory. Its extended attributes keep their keys.
   Duration expiry_delay{};         // How long a directory is kept after its retention, for entries below it.
+  // Of the inode after the removal. Zero before format version 6, when it was `id.deletion_time`.
+  WallTime change_time;
 };
 
 // Returns when the entry is due for a purge.
@@ -68,7 +70,7 @@ class TrashTable {
                                                std::string_view prefix, std::string_view first_position,
                                                size_t limit);
   // Returns up to `limit` of the entries that expire before `end_time`, earliest first. With `previous`, it
-  // continues after that entry.
+  // continues after that entry. It erases the keys of the expiry index that belong to no entry.
   static std::vector<TrashRecord> list_expiring_entries(Transaction& transaction, WallTime end_time,
                                                         size_t limit,
                                                         const std::optional<TrashRecord>& previous = {});
@@ -85,6 +87,7 @@ class TrashTable {
  private:
   void put_record(Transaction& transaction, const TrashRecord& record);
   void erase_entries(Transaction& transaction, Inode& inode, size_t count);
+  void remove_charge(const TrashCharge& charge);
   void flush(Transaction& transaction);
 
   Shard& shard_;

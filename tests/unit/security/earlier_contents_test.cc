@@ -145,22 +145,34 @@ SIMULATION_TEST_F(EarlierContents, StaleMirrorServesItsUnchangedBytesToEveryRead
   EXPECT_EQ(contents.data.to_string(), kPrivateText.substr(1));
 }
 
-SIMULATION_TEST_F(EarlierContents, SplitFileIsPrivateOnlyIfItsContentsWere) {
-  for (const bool was_private : {true, false}) {
-    if (was_private) CO_ASSERT_OK(co_await start_with_paused_resync());
-    CO_ASSERT_OK(co_await write_text(0, kPublicText));
-    CO_ASSERT_OK(co_await set_mode(0644));
-    const Link link{kRootInode, fmt::format("split-{}", was_private)};
+// The file's mode never hid the earlier contents, but any directory above it may have.
+SIMULATION_TEST_F(EarlierContents, SplitFileGetsOtherUsersAndSetIdBitsOnlyWithThePresentContents) {
+  CO_ASSERT_OK(co_await start_with_paused_resync());
+  CO_ASSERT_OK(co_await set_mode(0644));
+  CO_ASSERT_OK(co_await write_text(0, kPublicText));
+  CO_ASSERT_OK(co_await set_mode(06755));
+  for (const bool is_stale : {true, false}) {
+    const Link link{kRootInode, fmt::format("split-{}", is_stale)};
     CO_ASSERT_OK(co_await file_admin->change_mirrors(
         private_id,
-        {.action = MirrorAction::kSplit, .mirror_id = MirrorId{was_private ? 2U : 3U}, .new_link = link}));
+        {.action = MirrorAction::kSplit, .mirror_id = MirrorId{is_stale ? 2U : 3U}, .new_link = link}));
     CO_ASSERT_ASSIGN(const FileContents contents, co_await owner->get_file({}, link));
-    EXPECT_EQ(contents.data.to_string(), was_private ? kPrivateText : kPublicText);
-    EXPECT_EQ(contents.attributes.mode, was_private ? 0600 : 0644);
+    EXPECT_EQ(contents.data.to_string(), is_stale ? kPrivateText : kPublicText);
+    EXPECT_EQ(contents.attributes.mode, is_stale ? 0700 : 06755);
     CO_ASSERT_OK(co_await file_admin->change_mirrors(private_id,
                                                      {.action = MirrorAction::kAddDataMirrors, .count = 1}));
     CO_ASSERT_OK(co_await file_admin->resync_mirrors(private_id));
   }
+}
+
+SIMULATION_TEST_F(EarlierContents, OnlyTheOwnerLinksASetIdProgram) {
+  CO_ASSERT_OK(co_await start());
+  for (const uint32_t mode : {04777, 02777}) {
+    CO_ASSERT_OK(co_await set_mode(mode));
+    EXPECT_ERROR(co_await other_user->get_namespace().link({}, private_id, kRootInode, "link"),
+                 ErrorCode::kNotPermitted);
+  }
+  EXPECT_OK(co_await owner->get_namespace().link({}, private_id, kRootInode, "link"));
 }
 
 SIMULATION_TEST_F(EarlierContents, RestoreOfPrivateContentsMakesTheFilePrivate) {

@@ -1,5 +1,6 @@
 #include "meta/records.h"
 #include "meta/trash/trash_table.h"
+#include "replica/consistency_monitor.h"
 #include "support/memory_leadership.h"
 #include "unit/trash/trash_fixture.h"
 
@@ -64,6 +65,8 @@ SIMULATION_TEST_F(TrashExpiry, PurgeDuringTheExpiryOfADirectoryLeavesNoKey) {
 }
 
 SIMULATION_TEST_F(TrashExpiry, ScanErasesTheKeysThatBelongToNoEntry) {
+  ConsistencyMonitor::should_abort = false;
+  const ConsistencyMonitor monitor(get_current_domain(), nullptr);
   for (const char* name : {"b", "d", "e"}) put_record(make_record(name));
   const auto intact_values = store.values;
   for (const char* name : {"a", "b", "c"}) put_expiry_key(make_record(name), WallTime(1s));
@@ -76,6 +79,7 @@ SIMULATION_TEST_F(TrashExpiry, ScanErasesTheKeysThatBelongToNoEntry) {
   EXPECT_EQ(page[1].id.link.name, "d");
   EXPECT_EQ(TrashTable::list_expiring_entries(store, WallTime::max(), 2, page.back()).size(), 1);
   EXPECT_EQ(store.values, intact_values);
+  EXPECT_THAT(list_inconsistencies(), testing::ElementsAre(testing::HasSubstr("expiry key")));
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "meta/files/file_edit.h"
 #include "meta/files/repair/blob_checker.h"
 #include "meta/quota/quota_enforcer.h"
+#include "meta/restore_permissions.h"
 
 namespace ridge {
 namespace {

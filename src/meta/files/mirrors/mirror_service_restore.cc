@@ -7,6 +7,7 @@
 #include "meta/files/file_edit.h"
 #include "meta/files/mirrors/mirror_service.h"
 #include "meta/leases/range_lease_service.h"
+#include "meta/restore_permissions.h"
 
 namespace ridge {
 namespace {
