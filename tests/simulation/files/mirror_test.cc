@@ -119,7 +119,8 @@ SIMULATION_TEST_F(Mirrors, ASplitMovesParityAndNoDataAndKeepsAttributes) {
   EXPECT_EQ(co_await get_states(file), "in-sync stale");
   EXPECT_EQ((co_await get_status()).statistics.written_bytes, written_bytes);
   const Attributes created = (co_await client->get_namespace().get_inode({}, new_file.id)).value().attributes;
-  EXPECT_EQ(std::tuple(created.mode, created.user_id, created.group_id), std::tuple(0640U, 7U, 8U));
+  // The mirror was stale, so only the owner keeps its permissions.
+  EXPECT_EQ(std::tuple(created.mode, created.user_id, created.group_id), std::tuple(0600U, 7U, 8U));
 
   CO_ASSERT_OK(co_await add_mirror(file));
   CO_ASSERT_OK(co_await admin->resync_mirrors(file.id));

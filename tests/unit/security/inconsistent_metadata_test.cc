@@ -43,6 +43,20 @@ SIMULATION_TEST_F(InconsistentMetadata, FailedCheckFailsItsRequestAndDiscardsIts
   EXPECT_EQ(contents.data.to_string(), kPrivateText);
 }
 
+// Known issue: see CMakeLists.txt.
+SIMULATION_TEST_F(InconsistentMetadata, DISABLED_ResyncSkipsAChunkWithoutACurrentCopy) {
+  CO_ASSERT_OK(co_await start());
+  CO_ASSERT_ASSIGN(const GetLayoutReply reply, co_await get_private_layout(*owner));
+  Inode file{.id = kDamagedId, .mode = 0644, .links = {{kRootInode, "damaged"}}};
+  file.contents.layout = *reply.layout;
+  Chunk& chunk = file.contents.first_chunk.emplace(reply.chunks.at(0));
+  ++chunk.generation;
+  chunk.flags.needs_resync = true;
+  file.contents.layout.chunk_counts.needing_resync = 1;
+  CO_ASSERT_OK(co_await commit_changes({.directory_creations = {{file}}}));
+  EXPECT_ERROR(co_await FileAdmin(admin->get_shard_caller(), {}).resync_mirrors(kDamagedId), ErrorCode::kCorrupt);
+}
+
 SIMULATION_TEST_F(InconsistentMetadata, CommittedChangeOfAMissingDirectoryIsSkippedAndInTheStatus) {
   CO_ASSERT_OK(co_await start());
   const Inode directory{.id = kDamagedId, .type = FileType::kDirectory, .directory = DirectoryState()};
