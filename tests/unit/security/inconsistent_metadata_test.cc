@@ -54,7 +54,8 @@ SIMULATION_TEST_F(InconsistentMetadata, DISABLED_ResyncSkipsAChunkWithoutACurren
   chunk.flags.needs_resync = true;
   file.contents.layout.chunk_counts.needing_resync = 1;
   CO_ASSERT_OK(co_await commit_changes({.directory_creations = {{file}}}));
-  EXPECT_ERROR(co_await FileAdmin(admin->get_shard_caller(), {}).resync_mirrors(kDamagedId), ErrorCode::kCorrupt);
+  EXPECT_ERROR(co_await FileAdmin(admin->get_shard_caller(), {}).resync_mirrors(kDamagedId),
+               ErrorCode::kCorrupt);
 }
 
 SIMULATION_TEST_F(InconsistentMetadata, CommittedChangeOfAMissingDirectoryIsSkippedAndInTheStatus) {
