@@ -250,7 +250,7 @@ Task<Result<RestoreTrashRequest::Reply>> handle_restore(Namespace& services, con
       check_token(services.shard, identity, TrashRight::kRestore, request.id, request.restore_token));
   RestorePlan restored;
   // A dry run aborts its transaction with this error, after the last check.
-  const Error dry_run_abort{ErrorCode::kInterrupted, "the dry run has passed all checks"};
+  Error dry_run_abort{ErrorCode::kInterrupted, "the dry run has passed all checks"};
   const auto decide = [&](RequestContext& context) -> Result<RestoreTrashRequest::Reply> {
     RIDGE_ASSIGN(TrashRecord record, load_entry(context.transaction, request.id));
     if (!record.directory) {
