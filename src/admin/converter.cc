@@ -42,6 +42,7 @@ class Converter {
 
   Task<Result<bool>> run_steps(Policy policy, ConversionOptions options) {
     ConversionGoal goal;
+    bool is_reset = false;
     // Each step is planned from the present mirrors, and the shard refuses it if they have changed since.
     for (int step_count = 0; step_count < kMaxConversionStepCount; ++step_count) {
       RIDGE_CO_ASSIGN(const FileLayout layout, co_await fetcher_.fetch_layout(inode_id_));
@@ -52,7 +53,9 @@ class Converter {
         RIDGE_CO_ASSIGN(goal, make_conversion_goal(layout, policy, options, *map));
       }
       RIDGE_CO_ASSIGN(ConversionPlan plan, plan_conversion(layout, goal, *map));
-      const size_t change_count = plan.additions.size() + plan.removals.size();
+      // A shard of release 0.5.0 accepts the step, and changes nothing.
+      if (is_reset) plan.reset_step.reset();
+      const size_t change_count = plan.get_step_count();
       if (change_count == 0) {
         if (step_count > 0) RIDGE_CO_TRY(co_await admin_.resync_mirrors(inode_id_));
         co_return step_count > 0;
@@ -72,6 +75,7 @@ class Converter {
       const Status status = co_await step;
       if (status.has_error_code(ErrorCode::kConflict)) continue;
       RIDGE_CO_TRY(status);
+      is_reset = is_reset || plan.reset_step.has_value();
       if (is_removal) rollback_.reset();
       if (!is_removal || change_count > 1) continue;
       // The domains of the removed mirrors are now free for colocated blobs.
@@ -110,7 +114,7 @@ class Converter {
       remove_mirror(layout, removal.mirror_id);
     }
     // After an addition, the verdict would depend on where resync puts the new blobs.
-    if (plan.additions.empty() && has_down_target(*fetcher_.get_connection().get_map())) {
+    if (plan.additions.empty() && !plan.removals.empty() && has_down_target(*fetcher_.get_connection().get_map())) {
       plan.removals.front().is_dry_run = true;
       const auto reply = co_await admin_.change_mirrors(inode_id_, plan.removals.front());
       // The conversion would first resync a stale mirror.

@@ -4,7 +4,9 @@
 #include <span>
 #include <utility>
 
+#include "base/simulation_hooks.h"
 #include "layout/pools.h"
+#include "layout/replacements.h"
 
 namespace ridge {
 namespace {
@@ -24,10 +26,6 @@ MirrorChange make_removal(MirrorId mirror_id) {
 }
 
 bool is_converted(const Mirror& mirror) { return mirror.kind == MirrorKind::kData && !mirror.is_nosync; }
-
-bool is_being_replaced(const FileLayout& layout, const Mirror& mirror) {
-  return find_mirror(layout, mirror.replacement_id) != nullptr;
-}
 
 Geometry get_synchronized_geometry(const FileLayout& layout, MirrorId mirror_id) {
   const Mirror* parity = find_parity_mirror(layout, mirror_id);
@@ -94,7 +92,7 @@ void assign_replaced_mirrors(const FileLayout& layout, ConversionPlan& plan) {
   if (plan.additions.empty()) return;
   for (const MirrorChange& removal : plan.removals) {
     const Mirror& mirror = *find_mirror(layout, removal.mirror_id);
-    if (mirror.kind != MirrorKind::kData || is_being_replaced(layout, mirror)) continue;
+    if (mirror.kind != MirrorKind::kData || find_replacement(layout, mirror) != nullptr) continue;
     const auto get_rank = [&](const MirrorChange& addition) {
       return std::pair(addition.replaced_mirror_ids.size() >= addition.count,
                        addition.geometry != get_synchronized_geometry(layout, mirror.id));
@@ -169,6 +167,26 @@ Result<ConversionPlan> list_changes(const FileLayout& layout, const ConversionGo
   return plan;
 }
 
+// A goal that only undoes an unfinished conversion needs no such step: it ends with the last replacement.
+std::optional<MirrorChange> make_reset_step(const FileLayout& layout, const ConversionPlan& plan) {
+  const auto is_removed = [&](const Mirror& mirror) {
+    return std::ranges::count(plan.removals, mirror.id, &MirrorChange::mirror_id) > 0;
+  };
+  MirrorId kept_mirror_id{};
+  size_t undone_count = 0;
+  for (const Mirror& mirror : layout.mirrors) {
+    const Mirror* replacement = find_replacement(layout, mirror);
+    if (replacement == nullptr || !is_converted(mirror) || is_removed(mirror)) continue;
+    kept_mirror_id = mirror.id;
+    undone_count += is_removed(*replacement);
+  }
+  if (kept_mirror_id == MirrorId{} || undone_count == plan.goal.mirrors.size() ||
+      RIDGE_IS_BUG_PLANTED("replacement-outlives-conversion"))
+    return std::nullopt;
+  return MirrorChange{
+      .action = MirrorAction::kSetFlags, .mirror_id = kept_mirror_id, .flags = {.is_nosync = false}};
+}
+
 // Prefers an addition. Returns nothing if none can be placed and no removal is safe.
 std::optional<MirrorChange> choose_incremental_step(const FileLayout& layout, const ConversionPlan& plan,
                                                     const ConversionGoal& goal, const ClusterMap& map) {
@@ -218,8 +236,8 @@ Result<std::vector<ConversionGoal::DataMirror>> assign_pools(FileLayout layout, 
 
 Result<ConversionGoal> make_conversion_goal(FileLayout layout, Policy policy,
                                             const ConversionOptions& options, const ClusterMap& map) {
-  for (const Mirror& mirror : std::vector(layout.mirrors)) {
-    if (is_converted(mirror) && is_being_replaced(layout, mirror))
+  for (const FileLayout old_layout = layout; const Mirror& mirror : old_layout.mirrors) {
+    if (is_converted(mirror) && find_replacement(old_layout, mirror) != nullptr)
       remove_mirror(layout, mirror.replacement_id);
   }
   ConversionGoal goal{.initial_parity_counts = list_parity_counts(layout)};
@@ -249,6 +267,8 @@ Result<ConversionGoal> make_conversion_goal(FileLayout layout, Policy policy,
 Result<ConversionPlan> plan_conversion(const FileLayout& layout, const ConversionGoal& goal,
                                        const ClusterMap& map) {
   RIDGE_ASSIGN(ConversionPlan plan, list_changes(layout, goal));
+  plan.goal = goal;
+  plan.reset_step = make_reset_step(layout, plan);
   // All steps are simulated, so that a conversion that cannot finish deletes nothing. Each one adds a missing
   // mirror or removes a surplus one, so the loop ends.
   FileLayout future_layout = layout;

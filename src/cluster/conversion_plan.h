@@ -37,10 +37,17 @@ struct ConversionPlan {
   // Set if the old and the new mirrors cannot be placed together, but can replace each other one at a time.
   // It is the next step: a single addition, or a removal that is already safe.
   std::optional<MirrorChange> incremental_step;
+  // Set if the goal keeps a mirror that an unfinished conversion replaces. This first step ends that
+  // conversion, after which the layout no longer tells the mirror count from before it. So plan the later
+  // steps for `goal`.
+  std::optional<MirrorChange> reset_step;
+  ConversionGoal goal;
 
-  bool empty() const { return additions.empty() && removals.empty(); }
+  size_t get_step_count() const { return additions.size() + removals.size() + reset_step.has_value(); }
+  bool empty() const { return get_step_count() == 0; }
   // The plan is not empty.
   const MirrorChange& get_next_step() const {
+    if (reset_step) return *reset_step;
     return incremental_step ? *incremental_step : (additions.empty() ? removals : additions).front();
   }
 };

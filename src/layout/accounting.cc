@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "layout/editor.h"
-#include "layout/placement.h"
+#include "layout/overlap.h"
 
 namespace ridge {
 namespace {
@@ -64,7 +64,7 @@ Status check_chunk(const FileLayout& layout, Chunk chunk, const ClusterMap& map)
   }
   // A misplaced blob on a failed target does not count, so the stored flags may lag behind the map.
   if (is_file_synchronized(layout) && !chunk.flags.is_degraded &&
-      !find_misplaced_blobs(chunk, {}, map).empty()) {
+      violates_placement_rule(layout, chunk, map)) {
     return make_violation("the file is reported as synchronized but the chunk is misplaced");
   }
   return {};

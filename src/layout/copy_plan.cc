@@ -8,8 +8,10 @@
 #include "layout/health.h"
 #include "layout/layer_ranges.h"
 #include "layout/merge_rule.h"
+#include "layout/overlap.h"
 #include "layout/placement.h"
 #include "layout/pools.h"
+#include "layout/replacements.h"
 
 namespace ridge {
 namespace {
@@ -23,13 +25,6 @@ struct Participant {
 };
 
 using Participants = absl::InlinedVector<Participant, 4>;
-
-// True if a conversion will delete `mirror` once a mirror in another pool is in sync.
-bool is_leaving_pool(const FileLayout& layout, const Mirror& mirror) {
-  const Mirror* replacement = find_mirror(layout, mirror.replacement_id);
-  return replacement != nullptr && !is_mirror_nosync(layout, *replacement) &&
-         get_mirror_pool(layout, *replacement) != mirror.pool_id;
-}
 
 // The mirrors that leave their pool must need no space in it. They stay aligned with each other, so they are
 // merged only if one of them is stale or has too many layers.
@@ -195,11 +190,12 @@ ResyncPlan plan_copies(const FileLayout& layout, const Chunk& chunk, const Clust
   ResyncPlan plan;
   const bool should_fold = should_rewrite || scope.should_fold;
   if (scope.is_repair_only && !should_fold) return plan;
-  const Participants participants = list_participants(layout, chunk, scope, should_fold);
+  const bool requires_whole_copies = should_fold || has_overlapping_copies(layout, chunk, map);
+  const Participants participants = list_participants(layout, chunk, scope, requires_whole_copies);
   const auto* first_current = std::ranges::find_if(participants, &Participant::is_current);
   const ChunkCopy& source =
       first_current != participants.end() ? *first_current->copy : get_current_copy(chunk);
-  size_t kept_count = should_fold ? 0 : source.layers.size();
+  size_t kept_count = requires_whole_copies ? 0 : source.layers.size();
   // The placement rule does not separate a folded layer from the older layers of a copy with nosync. So a
   // fold could lower the fault tolerance of a file that nobody changed.
   const bool may_fold_for_space = std::ranges::none_of(layout.mirrors, [&](const Mirror& mirror) {
@@ -234,7 +230,7 @@ ResyncPlan plan_copies(const FileLayout& layout, const Chunk& chunk, const Clust
   plan.is_atomic = merge_count > 1 && !plan.is_urgent && !plan.is_degraded_fold;
   // Below the bounds a merge is optional, so the file must not count as unprotected for one that does not
   // fit. It can also widen the stripes, which then have to share domains.
-  if (!plan.empty() && !should_fold && !is_merge_urgent(source) && is_merge_only(participants) &&
+  if (!plan.empty() && !requires_whole_copies && !is_merge_urgent(source) && is_merge_only(participants) &&
       !lacks_redundancy(layout, chunk, map) &&
       (!has_space_for_plan(layout, chunk, plan, map) || lowers_fault_tolerance(layout, chunk, plan, map)))
     return {};

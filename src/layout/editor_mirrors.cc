@@ -7,6 +7,7 @@
 #include "base/simulation_hooks.h"
 #include "layout/editor.h"
 #include "layout/pools.h"
+#include "layout/replacements.h"
 #include "layout/restore.h"
 
 namespace ridge {
@@ -24,15 +25,17 @@ void append_parity_mirror(FileLayout& layout, MirrorId source_mirror_id, Geometr
                 {.kind = MirrorKind::kParity, .source_mirror_id = source_mirror_id, .geometry = geometry});
 }
 
-// The replacements are the `count` mirrors from `first_id` on.
-void assign_replacements(FileLayout& layout, std::span<const MirrorId> replaced_ids, uint32_t first_id,
-                         uint32_t count) {
+// The replacements are the first `count` mirrors that `layout` has beyond those of `old_layout`.
+void assign_replacements(FileLayout& layout, const FileLayout& old_layout,
+                         std::span<const MirrorId> replaced_ids, uint32_t count) {
   uint32_t index = 0;
-  for (Mirror& mirror : layout.mirrors) {
-    if (mirror.kind == MirrorKind::kData && to_integer(mirror.id) < first_id &&
-        std::ranges::count(replaced_ids, mirror.id) > 0)
-      mirror.replacement_id = MirrorId{first_id + index++ % count};
+  for (Mirror& mirror : std::span(layout.mirrors).first(old_layout.mirrors.size())) {
+    if (mirror.kind == MirrorKind::kData && std::ranges::count(replaced_ids, mirror.id) > 0)
+      mirror.replacement_id = MirrorId{old_layout.next_mirror_id + index++ % count};
+    else if (!has_unfinished_conversion(old_layout))
+      mirror.replacement_id = {};
   }
+  update_replacements(layout, /*is_conversion_unfinished=*/true);
 }
 
 // Refuses the removal of a mirror that holds or protects the contents from before an open with O_TRUNC, if
@@ -122,7 +125,7 @@ Status LayoutEditor::add_data_mirrors(uint32_t count, Geometry geometry, PoolId 
   for (uint32_t index = 0; geometry.has_parity() && index < count; ++index) {
     append_parity_mirror(changed_layout, MirrorId{layout_.next_mirror_id + index}, geometry);
   }
-  assign_replacements(changed_layout, replaced_ids, layout_.next_mirror_id, count);
+  assign_replacements(changed_layout, layout_, replaced_ids, count);
   return change_mirrors(std::move(changed_layout), pool_id);
 }
 
@@ -142,7 +145,7 @@ Status LayoutEditor::add_parity_mirror(MirrorId source_mirror_id, Geometry geome
   }
   FileLayout changed_layout = layout_;
   append_parity_mirror(changed_layout, source_mirror_id, geometry);
-  assign_replacements(changed_layout, replaced_ids, layout_.next_mirror_id, 1);
+  assign_replacements(changed_layout, layout_, replaced_ids, 1);
   return change_mirrors(std::move(changed_layout), source->pool_id);
 }
 
@@ -151,7 +154,9 @@ Status LayoutEditor::set_mirror_flags(MirrorId mirror_id, MirrorFlagChange chang
   Mirror mirror = *old_mirror;
   mirror.is_nosync = change.is_nosync.value_or(mirror.is_nosync);
   mirror.is_preferred = change.is_preferred.value_or(mirror.is_preferred);
-  if (mirror == *old_mirror) return {};
+  // The owner decides which mirrors stay in sync, so none of them replaces another any more.
+  const bool ends_conversion = change.is_nosync.has_value() && has_unfinished_conversion(layout_);
+  if (mirror == *old_mirror && !ends_conversion) return {};
   if (mirror.kind == MirrorKind::kParity && mirror.is_preferred) {
     return make_error(ErrorCode::kRefused, "mirror {} is a parity mirror and cannot be preferred", mirror_id);
   }
@@ -159,7 +164,8 @@ Status LayoutEditor::set_mirror_flags(MirrorId mirror_id, MirrorFlagChange chang
     RIDGE_TRY(check_remaining_copy(mirror_id, {}));
   const bool changes_scope = mirror.is_nosync != old_mirror->is_nosync;
   get_mirror(mirror_id) = mirror;
-  if (changes_scope) recheck_all_chunks();
+  if (ends_conversion) update_replacements(layout_, /*is_conversion_unfinished=*/false);
+  if (changes_scope || ends_conversion) recheck_all_chunks();
   finish_edit();
   return {};
 }
@@ -209,9 +215,11 @@ Status LayoutEditor::check_mirror_removal(MirrorId mirror_id,
 }
 
 void remove_mirror(FileLayout& layout, MirrorId mirror_id) {
+  const bool is_conversion_unfinished = has_unfinished_conversion(layout);
   std::erase_if(layout.mirrors, [&](const Mirror& mirror) {
     return mirror.id == mirror_id || mirror.source_mirror_id == mirror_id;
   });
+  update_replacements(layout, is_conversion_unfinished);
   if (!layout.retained_snapshot) return;
   std::erase(layout.retained_snapshot->mirror_ids, mirror_id);
   if (layout.retained_snapshot->mirror_ids.empty()) layout.retained_snapshot.reset();

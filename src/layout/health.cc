@@ -101,18 +101,16 @@ Survival assess_survival(const Chunk& chunk, const RangeList& ranges, const Clus
   return survival;
 }
 
-}  // namespace
-
 // It is exact for up to two stripes with parity, or for stripes that share no domain, and otherwise a lower
 // bound.
-uint32_t count_fatal_losses(const SourceUnits& sources, const ClusterMap& map) {
+uint32_t count_fatal_losses(const SourceUnits& sources, const ClusterMap& map, auto is_blob_counted) {
   const auto get_domain_id = [&](const BlobRef& blob) { return map.find_target(blob.target_id)->domain_id; };
   // Every domain that holds the byte itself must fail.
   DomainList holder_ids;
   for (const auto& [layer, unit_index] : sources) {
     if (layer == nullptr) return kUnlimited;
     const BlobRef& unit = layer->units[unit_index];
-    if (is_blob_available(unit, map) && std::ranges::count(holder_ids, get_domain_id(unit)) == 0)
+    if (is_blob_counted(unit, map) && std::ranges::count(holder_ids, get_domain_id(unit)) == 0)
       holder_ids.push_back(get_domain_id(unit));
   }
   // Then each stripe with parity must lose units until fewer than k remain.
@@ -123,7 +121,7 @@ uint32_t count_fatal_losses(const SourceUnits& sources, const ClusterMap& map) {
     if (!layer->parity) continue;
     DomainList domain_ids;
     visit_blobs(*layer, [&](const BlobRef& blob) {
-      if (is_blob_available(blob, map) && std::ranges::count(holder_ids, get_domain_id(blob)) == 0)
+      if (is_blob_counted(blob, map) && std::ranges::count(holder_ids, get_domain_id(blob)) == 0)
         domain_ids.push_back(get_domain_id(blob));
     });
     if (domain_ids.size() < layer->units.size()) continue;
@@ -136,6 +134,18 @@ uint32_t count_fatal_losses(const SourceUnits& sources, const ClusterMap& map) {
   return static_cast<uint32_t>(holder_ids.size()) +
          std::max(max_loss_count,
                   count_largest_summands(count_duplicates(stripe_domain_ids), total_loss_count));
+}
+
+}  // namespace
+
+uint32_t count_fatal_losses(const SourceUnits& sources, const ClusterMap& map) {
+  return count_fatal_losses(sources, map, is_blob_available);
+}
+
+bool survives_domain_loss(const Chunk& chunk, const ClusterMap& map) {
+  return std::ranges::all_of(list_source_units(chunk), [&](const SourceUnits& sources) {
+    return count_fatal_losses(sources, map, is_blob_intact) > 1;
+  });
 }
 
 std::vector<SourceUnits> list_source_units(const Chunk& chunk) {
@@ -186,6 +196,10 @@ uint32_t get_nominal_fault_tolerance(const FileLayout& layout) {
 bool is_blob_lost(const BlobRef& blob, const ClusterMap& map) {
   const TargetInfo* target = map.find_target(blob.target_id);
   return blob.is_missing || (target != nullptr && target->state == TargetState::kFailed);
+}
+
+bool is_blob_intact(const BlobRef& blob, const ClusterMap& map) {
+  return map.find_target(blob.target_id) != nullptr && !is_blob_lost(blob, map);
 }
 
 bool is_blob_available(const BlobRef& blob, const ClusterMap& map) {

@@ -27,6 +27,9 @@ ChunkHealth assess_chunk(const FileLayout& layout, const Chunk& chunk, const Clu
 // Returns ChunkHealth::fault_tolerance, or the nominal one of the chunk's current copies if that is lower.
 uint32_t get_fault_tolerance(const Chunk& chunk, const ClusterMap& map);
 
+// True if assess_chunk() would give a fault tolerance above zero with all targets that are down back up.
+bool survives_domain_loss(const Chunk& chunk, const ClusterMap& map);
+
 // A layer, and the index of a data unit in it. A null layer stands for zeros.
 using SourceUnit = std::pair<const Layer*, uint32_t>;
 // The unit of each copy that holds some bytes.
@@ -43,6 +46,8 @@ uint32_t get_nominal_fault_tolerance(const FileLayout& layout);
 
 // True if the blob is missing or on a failed target.
 bool is_blob_lost(const BlobRef& blob, const ClusterMap& map);
+// True if the blob is not missing and its target is up or down.
+bool is_blob_intact(const BlobRef& blob, const ClusterMap& map);
 // True if the blob is not missing and its target is up.
 bool is_blob_available(const BlobRef& blob, const ClusterMap& map);
 

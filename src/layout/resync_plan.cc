@@ -8,6 +8,7 @@
 #include "layout/copy_plan.h"
 #include "layout/domain_assignment.h"
 #include "layout/health.h"
+#include "layout/overlap.h"
 #include "layout/placement.h"
 #include "layout/pools.h"
 #include "layout/relocation.h"
@@ -82,7 +83,7 @@ void plan_all_replacements(const Chunk& chunk, const ClusterMap& map, const Resy
   plan.replaced_blob_ids.clear();
   LostRangeCache cache(chunk, map);
   for (const ChunkCopy& copy : chunk.copies) plan_replacements(cache, copy, map, scope, plan);
-  // Retained copies are about to be released if resync can proceed.
+  // Resync usually releases the copies of snapshots. If they remain, a plan that only repairs has them.
   if (!plan.copies.empty()) return;
   for (const auto* copies : {&chunk.retained_copies, &chunk.candidate_copies}) {
     for (const ChunkCopy& copy : *copies) plan_replacements(cache, copy, map, scope, plan);
@@ -249,7 +250,7 @@ void plan_rearrangement(const FileLayout& layout, const Chunk& chunk, ResyncPlan
 
 bool needs_resync(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map) {
   return is_chunk_stale(layout, chunk) || !plan_copies(layout, chunk, map, {}).empty() ||
-         !find_misplaced_blobs(chunk, {}, map).empty();
+         violates_placement_rule(layout, chunk, map);
 }
 
 // Returns the disk space that resync will add to `mirror`, with the padding of a fold and the overhead and
@@ -310,8 +311,9 @@ ResyncPlan plan_evacuation(const FileLayout& layout, const Chunk& chunk, const C
 bool is_exposed(const FileLayout& layout, const Chunk& chunk, const ChunkFlags& flags,
                 const ClusterMap& map) {
   if (flags.is_degraded) return flags.is_lost || assess_chunk(layout, chunk, map).fault_tolerance == 0;
-  return flags.current_mirror_ids.size() < 2 && has_redundancy(layout) &&
-         !get_current_copy(chunk).layers.empty();
+  if (!has_redundancy(layout) || get_current_copy(chunk).layers.empty()) return false;
+  return flags.current_mirror_ids.size() < 2 ||
+         (violates_placement_rule(layout, chunk, map) && !survives_domain_loss(chunk, map));
 }
 
 }  // namespace

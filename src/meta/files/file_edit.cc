@@ -22,6 +22,14 @@ void record_duration(DurationHistogram& histogram, Duration duration) {
   ++histogram.counts[bucket];
 }
 
+// The waits ignore the section kLost, so the present flags decide, whatever a pass has found earlier. Each lost
+// chunk needs repair.
+bool can_park_as_lost(const FileLayout& layout) {
+  const ChunkCounts& counts = layout.chunk_counts;
+  return (counts.lost > 0 && counts.needing_repair == counts.lost) ||
+         RIDGE_IS_BUG_PLANTED("lost-verdict-outlives-pass");
+}
+
 }  // namespace
 
 void diverge_from_change_log(InodeContents& contents, uint64_t layout_version) {
@@ -89,8 +97,9 @@ std::optional<QueueEntry> FileEdit::make_queue_entry(const QueueUpdate& update) 
   const FileLayout& layout = inode_.contents.layout;
   const std::optional<QueueClass> queue_class = get_queue_class(layout);
   if (!queue_class) return std::nullopt;
-  const QueueSection section = update.parked_section.value_or(
-      *queue_class == QueueClass::kExposed ? QueueSection::kExposed : QueueSection::kRedundant);
+  QueueSection section = *queue_class == QueueClass::kExposed ? QueueSection::kExposed : QueueSection::kRedundant;
+  if (update.parked_section && (update.parked_section != QueueSection::kLost || can_park_as_lost(layout)))
+    section = *update.parked_section;
   if (!inode_.contents.queue_entry) {
     const uint64_t timestamp = state_.queue.take_timestamp();
     return QueueEntry{section, timestamp, timestamp};

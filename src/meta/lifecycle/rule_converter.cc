@@ -159,6 +159,7 @@ Task<Status> RuleConverter::convert_file(InodeId inode_id, Generation generation
     return check_owner({rule.author}, inode);
   };
   std::optional<Semaphore::Permit> permit;
+  std::optional<ConversionGoal> fixed_goal;  // See ConversionPlan::reset_step.
   TimePoint stall_time = get_time() + kStallTimeout;
   for (Backoff backoff(10ms, 500ms);;) {
     co_await shard_.wait_for_scan_turn();
@@ -167,7 +168,7 @@ Task<Status> RuleConverter::convert_file(InodeId inode_id, Generation generation
     RIDGE_CO_TRY(check_owner({rule.author}, inode));
     const FileLayout& layout = inode.contents.layout;
     RIDGE_CO_ASSIGN(const ConversionPlan plan,
-                    plan_rule_conversion(layout, *rule.actions.conversion, shard_.get_map()));
+                    fixed_goal ? plan_conversion(layout, *fixed_goal, shard_.get_map()) : plan_rule_conversion(layout, *rule.actions.conversion, shard_.get_map()));
     if (plan.empty()) co_return {};
     MirrorChange step = plan.get_next_step();
     const bool is_removal = step.action == MirrorAction::kDelete;
@@ -198,7 +199,8 @@ Task<Status> RuleConverter::convert_file(InodeId inode_id, Generation generation
       continue;
     }
     RIDGE_CO_TRY(status);
-    if (plan.additions.size() + plan.removals.size() > 1) continue;
+    if (plan.reset_step) fixed_goal = plan.goal;
+    if (plan.get_step_count() > 1) continue;
     RIDGE_RECORD_BRANCH("file converted by a rule");
     shard_.get_lifecycle().add_counts(rule.id, {.converted_file_count = 1, .converted_bytes = layout.size});
     co_return {};

@@ -87,12 +87,19 @@ Status check_others_synchronized(const FileLayout& layout, MirrorId mirror_id) {
                     mirror_id);
 }
 
-// A split is only checked.
 bool adds_mirror(const MirrorChange& change) {
   using enum MirrorAction;
   return change.action == kAddDataMirrors || change.action == kExtendToTotal || change.action == kAddParity;
 }
 
+// A removal that is no step of a conversion ends an unfinished one: the file keeps all remaining mirrors.
+Status delete_mirror_and_end_conversion(LayoutEditor& editor, const FileLayout& layout, MirrorId mirror_id,
+                                        std::span<const MirrorId> unconfirmed_mirror_ids) {
+  RIDGE_TRY(editor.delete_mirror(mirror_id, unconfirmed_mirror_ids));
+  return editor.set_mirror_flags(get_primary_mirror(layout).id, {.is_nosync = false});
+}
+
+// A split is only checked.
 Status apply_change(LayoutEditor& editor, const FileLayout& layout, const MirrorChange& change,
                     std::span<const MirrorId> unconfirmed_mirror_ids) {
   if (change.expected_mirrors && *change.expected_mirrors != get_mirror_set(layout) &&
@@ -114,12 +121,13 @@ Status apply_change(LayoutEditor& editor, const FileLayout& layout, const Mirror
     case MirrorAction::kSetFlags:
       return editor.set_mirror_flags(change.mirror_id, change.flags);
     case MirrorAction::kDelete:
+      if (!change.should_require_synchronized && !change.is_rollback)
+        return delete_mirror_and_end_conversion(editor, layout, change.mirror_id, unconfirmed_mirror_ids);
       if (change.should_require_synchronized) {
         RIDGE_TRY(check_retained_redundancy(layout, change.mirror_id));
         RIDGE_TRY(check_others_synchronized(layout, change.mirror_id));
       }
-      if (change.should_require_synchronized || change.is_rollback)
-        RIDGE_TRY(check_others_confirmed(layout, change.mirror_id, unconfirmed_mirror_ids));
+      RIDGE_TRY(check_others_confirmed(layout, change.mirror_id, unconfirmed_mirror_ids));
       return editor.delete_mirror(change.mirror_id, unconfirmed_mirror_ids);
     case MirrorAction::kSplit:
       return editor.check_mirror_split(change.mirror_id, unconfirmed_mirror_ids);
@@ -293,7 +301,7 @@ Status MirrorService::split_file(Transaction& transaction, Inode& inode, MirrorI
   state_.shard.get_inodes().store(transaction, new_inode);
 
   state_.transfers.begin_transfer(transaction, inode.id, {new_inode.id, inode.contents.layout, mirror_id});
-  const Status status = edit.get_editor().delete_mirror(mirror_id, unconfirmed_mirror_ids);
+  const Status status = delete_mirror_and_end_conversion(edit.get_editor(), inode.contents.layout, mirror_id, unconfirmed_mirror_ids);
   RIDGE_ASSERT(status.has_value());
   edit.finish_and_store();
   new_inode = state_.find_file(transaction, new_inode.id).value();  // It has received the first chunks.

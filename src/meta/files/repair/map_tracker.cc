@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/format_version.h"
 #include "base/simulation_hooks.h"
 #include "cluster/target_states.h"
 
@@ -57,6 +58,12 @@ void MapTracker::adopt_map(Transaction& transaction) {
   if (old_map != nullptr && !has_same_placement(*old_map, *map_)) ++placement_version_;
   has_down_target_ = ridge::has_down_target(*map_);
   bool is_changed = map_->targets.size() > record_.marks.size();
+  // No leader of release 0.5.0 can derive flags any more.
+  if (is_feature_enabled(Feature::kFormatVersion6, map_->format_version) &&
+      !std::exchange(record_.has_checked_overlaps, true)) {
+    for (TargetMark& mark : record_.marks) mark.needs_recheck = true;
+    is_changed = true;
+  }
   for (size_t index = 0; index < map_->targets.size(); ++index) {
     const TargetInfo& target = map_->targets[index];
     if (index < record_.marks.size()) {

@@ -93,6 +93,7 @@ class MapTracker {
     std::vector<TargetMark> marks;      // Parallel to ClusterMap::targets.
     bool has_checked_copies = false;    // False in format version 3, which lacked mark_omitted_bytes().
     bool is_verification_only = false;  // Of the routine pass.
+    bool has_checked_overlaps = false;  // From format version 6 on, flags include has_overlapping_copies().
   };
 
   void adopt_map(Transaction& transaction);

@@ -80,6 +80,12 @@ bool has_unprotected_candidate(const std::optional<ChunkSnapshot>& snapshot) {
          !snapshot->chunk.candidate_copies.empty();
 }
 
+// The plan for a lost chunk writes no copies, so it has the blobs of snapshots already.
+bool needs_snapshot_repair(const std::optional<ChunkSnapshot>& snapshot) {
+  return snapshot && snapshot->chunk.flags.needs_repair && !snapshot->chunk.flags.is_lost &&
+         !(snapshot->chunk.retained_copies.empty() && snapshot->chunk.candidate_copies.empty());
+}
+
 uint64_t count_replaced_bytes(const Chunk& chunk, const ResyncResult& result) {
   if (result.replacements.empty()) return 0;
   uint64_t byte_count = 0;
@@ -114,6 +120,18 @@ Status check_destinations(FileState& state, Transaction& transaction, std::span<
                       blob.blob_id, get_server_name(map, blob.target_id));
   }
   return state.late_blobs.check_new_blobs(blobs);
+}
+
+// A target that has reported a change since `request_map` may have the blob again. The reconciliation for that
+// change decides, and it may be over.
+void discard_outdated_missing_blobs(ResyncResult& result, const Chunk& chunk, const ClusterMap& request_map,
+                                    const ClusterMap& map) {
+  if (result.missing_blob_ids.empty() || RIDGE_IS_BUG_PLANTED("late-result-marks-blob-missing")) return;
+  visit_blobs(chunk, [&](const BlobRef& blob) {
+    const TargetInfo* target = request_map.find_target(blob.target_id);
+    if (target != nullptr && target->reconcile_sequence != map.find_target(target->id)->reconcile_sequence)
+      std::erase(result.missing_blob_ids, blob.blob_id);
+  });
 }
 
 // False for necessary work that has no placement with the chunk's fault tolerance, and while writers wait.
@@ -289,7 +307,8 @@ Task<ChunkResyncer::Attempt> ChunkResyncer::run_plan(const ChunkAssignment& task
     size = measure_plan(snapshot.chunk, plan);
   }
 
-  ResyncChunkRequest request{.map_epoch = state_.shard.get_map().epoch,
+  const std::shared_ptr<const ClusterMap> request_map = state_.connection.get_map();
+  ResyncChunkRequest request{.map_epoch = request_map->epoch,
                              .chunk = std::move(snapshot.chunk),
                              .plan = std::move(plan),
                              .excluded_target_ids = task.excluded_target_ids,
@@ -310,6 +329,7 @@ Task<ChunkResyncer::Attempt> ChunkResyncer::run_plan(const ChunkAssignment& task
   co_await state_.leadership.wait_for_capacity();
   const bool awaits_space = !reply->failure_reason.empty() && reply->failure_code == ErrorCode::kBusy &&
                             is_merge(request.chunk, request.plan);
+  discard_outdated_missing_blobs(reply->result, request.chunk, *request_map, state_.shard.get_map());
   Attempt attempt = commit_result(task, snapshot.layout, request, std::move(*reply), outcome);
   // The slot holds back the next merges until deletions have freed space.
   if (awaits_space) co_await sleep_for(kMergeRetryDelay);
@@ -346,6 +366,22 @@ Task<ChunkOutcome> ChunkResyncer::resync_chunk(ChunkAssignment task, std::option
   }
   const ChunkLock lock(*this, {task.inode_id, task.index});
   if (!snapshot) snapshot = read_snapshot(task.inode_id, task.index);
+  const bool is_repair = snapshot && snapshot->chunk.flags.needs_repair;
+  ChunkOutcome outcome = co_await run_attempts(task, std::move(snapshot));
+  if (!is_repair || outcome.is_file_dequeued || !is_whole_scope(task.scope) || task.scope.should_fold ||
+      task.scope.is_move() || RIDGE_IS_BUG_PLANTED("repair-waits-for-snapshot-release"))
+    co_return outcome;
+
+  // A plan that writes copies omits the blobs of snapshots, and writers can keep the chunk stale without end.
+  snapshot = read_snapshot(task.inode_id, task.index);
+  if (!needs_snapshot_repair(snapshot)) co_return outcome;
+  task.scope.is_repair_only = true;
+  ChunkOutcome repair_outcome = co_await run_attempts(task, std::move(snapshot));
+  if (outcome.failure) repair_outcome.failure = std::move(outcome.failure);
+  co_return repair_outcome;
+}
+
+Task<ChunkOutcome> ChunkResyncer::run_attempts(const ChunkAssignment& task, std::optional<ChunkSnapshot> snapshot) {
   if (is_whole_scope(task.scope) && has_unprotected_candidate(snapshot)) {
     co_await protect_candidate(task);
     snapshot = read_snapshot(task.inode_id, task.index);

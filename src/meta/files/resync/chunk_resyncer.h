@@ -69,6 +69,7 @@ class ChunkResyncer {
   ResyncPlan make_plan(const ChunkAssignment& task, const ChunkSnapshot& snapshot) const;
   std::optional<ChunkFailure> explain_empty_plan(const ChunkAssignment& task);
   std::optional<ChunkFailure> check_sources(const ChunkSnapshot& snapshot, const ResyncPlan& plan) const;
+  Task<ChunkOutcome> run_attempts(const ChunkAssignment& task, std::optional<ChunkSnapshot> snapshot);
   Task<> protect_candidate(const ChunkAssignment& task);
   Task<Attempt> run_plan(const ChunkAssignment& task, ChunkSnapshot snapshot, ResyncPlan plan,
                          ChunkOutcome& outcome);

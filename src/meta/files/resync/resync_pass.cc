@@ -92,11 +92,13 @@ std::optional<ChunkSnapshot> PassRunner::select_chunk(InodeId inode_id, ChunkInd
 
 Task<> PassRunner::run_chunk(InodeId inode_id, ChunkSnapshot snapshot, const PassOptions& options,
                              PassResult& result, Semaphore::Permit /*permit*/) {
-  ChunkAssignment task{inode_id, snapshot.chunk.index, options.scope, options.is_pausable};
+  const ChunkIndex index = snapshot.chunk.index;
+  ChunkAssignment task{inode_id, index, options.scope, options.is_pausable};
   ChunkOutcome outcome = co_await resyncer_.resync_chunk(std::move(task), std::move(snapshot));
   result.is_file_dequeued = outcome.is_file_dequeued;
   if (outcome.failure && (!result.failure || outcome.failure->section < result.failure->section)) {
     result.failure = std::move(outcome.failure);
+    result.failed_index = index;
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "meta/files/file_edit.h"
 
 namespace ridge {
@@ -253,9 +254,10 @@ bool ResyncScheduler::end_pass(Job& job, const PassContext& pass, const PassResu
     // The verdict of the pass no longer holds, and a parked file stays so until the next.
     if (is_parked(inode->contents.queue_entry)) update.parked_section = inode->contents.queue_entry->section;
   } else if (result.failure) {
-    update.parked_section = result.failure->section;
-    should_continue = false;
-    record_parked_file(job.inode_id, *result.failure);
+    // A write may have replaced the chunk since.
+    if (const std::optional<Chunk> chunk = edit.load_chunk(result.failed_index);
+        (chunk && chunk->flags.needs_work()) || RIDGE_IS_BUG_PLANTED("lost-verdict-outlives-pass"))
+      update.parked_section = result.failure->section;
   } else if (is_paused) {
     has_skipped_files_ = true;
     should_continue = layout.chunk_counts.needing_repair > 0 || !layout.sweeps.empty();
@@ -267,6 +269,10 @@ bool ResyncScheduler::end_pass(Job& job, const PassContext& pass, const PassResu
     should_continue = false;
   }
   edit.finish_and_store(update);
+  if (!is_outdated && result.failure && is_parked(inode->contents.queue_entry)) {
+    should_continue = false;
+    record_parked_file(job.inode_id, *result.failure);
+  }
   if (std::exchange(job.last_generation, layout.data_generation) != layout.data_generation) {
     job.last_change_time = get_time();
   }

@@ -7,6 +7,7 @@
 #include "layout/health.h"
 #include "meta/change_log/change_logger.h"
 #include "meta/files/repair/blob_checker.h"
+#include "meta/files/repair/drain_check.h"
 #include "meta/files/repair/outage_counter.h"
 
 namespace ridge {
@@ -116,6 +117,12 @@ Task<Result<WaitForShardReply>> WaitService::wait_for_shard(const Identity& /*id
   for (Backoff backoff(1ms, 10ms); !reply.is_finished && get_time() < deadline;
        reply = assess_wait(request)) {
     co_await backoff.wait();
+  }
+  if (reply.is_finished && request.is_repair_only && reply.unplaceable_file_count == 0) {
+    const uint64_t undrained_count = co_await requeue_undrained_files(state_);
+    reply = assess_wait(request);
+    reply.pending_file_count = std::max(reply.pending_file_count, undrained_count);
+    reply.is_finished &= undrained_count == 0;
   }
   if (reply.is_finished && request.is_for_maintenance && reply.lost_file_count > 0) {
     const uint64_t unsaved_count = co_await count_merely_unsaved_files(request.is_repair_only);
