@@ -1,6 +1,7 @@
 #include "admin/converter.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/target_states.h"
 
@@ -15,7 +16,7 @@ constexpr int kMaxConversionStepCount = 4 * kMaxDataMirrorCount;
 
 // False for the errors of a shard that does not answer, or of a file that is gone.
 bool should_roll_back(ErrorCode code) {
-  return code == ErrorCode::kRefused || code == ErrorCode::kNoSpace || code == ErrorCode::kDataUnavailable;
+  return code == ErrorCode::kRefused || code == ErrorCode::kNoSpace || code == ErrorCode::kQuotaExceeded || code == ErrorCode::kDataUnavailable;
 }
 
 class Converter {
@@ -36,8 +37,9 @@ class Converter {
   struct Rollback {
     SyncMode initial_sync_mode = SyncMode::kDelayed;
     bool has_changed_sync_mode = false;
-    size_t added_mirror_count = 0;
-    MirrorSet mirrors;  // After the additions, which are its last ids.
+    // Each entry has a mirror, and then the parity that was added with it, which its deletion removes too.
+    std::vector<std::vector<MirrorId>> added_mirror_ids;
+    MirrorSet mirrors;  // After the additions.
   };
 
   Task<Result<bool>> run_steps(Policy policy, ConversionOptions options) {
@@ -109,8 +111,6 @@ class Converter {
     for (const MirrorChange& removal : plan.removals) {
       if (const Status status = check_retained_redundancy(layout, removal.mirror_id); !status)
         co_return Error{ErrorCode::kRefused, status.error().message};
-      if (const Mirror& mirror = *find_mirror(layout, removal.mirror_id); mirror.kind == MirrorKind::kParity)
-        RIDGE_CO_TRY(check_placement_without_parity(layout, mirror, *fetcher_.get_connection().get_map()));
       remove_mirror(layout, removal.mirror_id);
     }
     // After an addition, the verdict would depend on where resync puts the new blobs.
@@ -130,7 +130,12 @@ class Converter {
                    .mirrors = get_mirror_set(reply.previous_layout)};
     }
     rollback_->has_changed_sync_mode |= addition.action == MirrorAction::kSetSyncMode;
-    rollback_->added_mirror_count += reply.added_mirror_ids.size();
+    const std::vector<MirrorId>& ids = reply.added_mirror_ids;
+    const size_t count = addition.action == MirrorAction::kAddDataMirrors ? addition.count : ids.size();
+    for (size_t index = 0; index < count; ++index) {
+      std::vector<MirrorId>& entry = rollback_->added_mirror_ids.emplace_back(1, ids.at(index));
+      if (count + index < ids.size()) entry.push_back(ids[count + index]);
+    }
     std::ranges::copy(reply.added_mirror_ids, std::back_inserter(rollback_->mirrors.mirror_ids));
     co_return {};
   }
@@ -176,14 +181,14 @@ class Converter {
                                                                     .expected_mirrors = rollback.mirrors});
       if (!reply) co_return add_context(reply.error(), "the new sync mode and any added mirrors stay");
     }
-    for (; rollback.added_mirror_count > 0; --rollback.added_mirror_count) {
-      const MirrorId mirror_id = rollback.mirrors.mirror_ids.back();
+    for (const std::vector<MirrorId>& mirror_ids : rollback.added_mirror_ids | std::views::reverse) {
+      const MirrorId mirror_id = mirror_ids.front();
       const auto reply = co_await admin_.change_mirrors(inode_id_, {.action = MirrorAction::kDelete,
                                                                     .mirror_id = mirror_id,
                                                                     .expected_mirrors = rollback.mirrors,
                                                                     .is_rollback = true});
       if (!reply) co_return add_context(reply.error(), fmt::format("the added mirror {} stays", mirror_id));
-      rollback.mirrors.mirror_ids.pop_back();
+      for (const MirrorId deleted_id : mirror_ids) std::erase(rollback.mirrors.mirror_ids, deleted_id);
     }
     co_return {};
   }

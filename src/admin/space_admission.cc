@@ -1,5 +1,7 @@
 #include "admin/space_admission.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <set>
 
@@ -42,9 +44,23 @@ uint64_t count_parity_bytes(uint64_t data_bytes, Geometry geometry) {
          get_mirror_bytes(parity, data_bytes % kChunkSize);
 }
 
-// Returns where the pool has current copies of the file's bytes.
+// Returns the pool, and those that share a failure domain with it.
+std::set<PoolId> list_overlapping_pools(const ClusterMap& map, PoolId pool_id) {
+  std::set<PoolId> pool_ids{pool_id};
+  if (map.pools.size() < 2) return pool_ids;
+  absl::flat_hash_set<DomainId> domain_ids;
+  for (const TargetInfo& target : map.targets) {
+    if (target.pool_id == pool_id) domain_ids.insert(target.domain_id);
+  }
+  for (const TargetInfo& target : map.targets) {
+    if (domain_ids.contains(target.domain_id)) pool_ids.insert(target.pool_id);
+  }
+  return pool_ids;
+}
+
+// Returns where the pools have current copies of the file's bytes.
 Task<Result<BytesByDomain>> locate_current_bytes(const LayoutFetcher& fetcher, InodeId inode_id,
-                                                 PoolId pool_id) {
+                                                 std::set<PoolId> pool_ids) {
   BytesByDomain byte_counts;
   for (ChunkIndex next_index = 0; next_index != kEndChunkIndex;) {
     RIDGE_CO_ASSIGN(const GetLayoutReply page,
@@ -57,7 +73,7 @@ Task<Result<BytesByDomain>> locate_current_bytes(const LayoutFetcher& fetcher, I
         for (const Extent& extent : resolve_extents(copy, copy.data_ranges)) {
           if (extent.layer == nullptr) continue;
           if (const TargetInfo* target = map->find_target(extent.layer->units[extent.unit_index].target_id);
-              target != nullptr && target->pool_id == pool_id)
+              target != nullptr && pool_ids.contains(target->pool_id))
             byte_counts[target->domain_id] += extent.range.size();
         }
       }
@@ -114,12 +130,13 @@ Task<Result<SpaceAdmission::Demand>> estimate_demand(const LayoutFetcher& fetche
     // All units of a stripe are new, and they can share domains with other mirrors.
     demand.domain_count = stripe_width;
   } else if (added_mirror_count > 0) {
+    const std::set<PoolId> pool_ids = list_overlapping_pools(*fetcher.get_connection().get_map(), pool_id);
     demand.domain_count =
         added_mirror_count + std::ranges::count_if(layout.mirrors, [&](const Mirror& mirror) {
-          return mirror.kind == MirrorKind::kData && mirror.pool_id == pool_id &&
+          return mirror.kind == MirrorKind::kData && pool_ids.contains(mirror.pool_id) &&
                  is_mirror_current(layout, mirror);
         });
-    demand.locate_bytes = std::bind_front(locate_current_bytes, std::cref(fetcher), inode_id, pool_id);
+    demand.locate_bytes = std::bind_front(locate_current_bytes, std::cref(fetcher), inode_id, pool_ids);
     RIDGE_CO_TRY(co_await refresh_location(demand));  // Concurrently, unlike in claim_space().
   }
   co_return demand;

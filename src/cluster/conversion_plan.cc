@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/simulation_hooks.h"
+#include "layout/editor.h"
 #include "layout/pools.h"
 #include "layout/replacements.h"
 
@@ -66,7 +67,6 @@ bool can_place_additions(FileLayout layout, std::span<const MirrorChange> additi
     apply_addition(layout, addition);
     if (std::cmp_greater(std::ranges::count(layout.mirrors, MirrorKind::kData, &Mirror::kind),
                          kMaxDataMirrorCount) ||
-        get_required_domain_count(layout) > count_usable_domains(map) ||
         !check_pool_placement(layout, get_mirror_pool(layout, layout.mirrors.back()), map))
       return false;
   }
@@ -151,6 +151,10 @@ Result<ConversionPlan> list_changes(const FileLayout& layout, const ConversionGo
                                 .geometry = *candidate.new_geometry});
     }
   }
+  // A mirror that loses its parity may need the failure domain of a surplus one.
+  std::ranges::stable_partition(plan.removals, [&](const MirrorChange& removal) {
+    return find_mirror(layout, removal.mirror_id)->kind == MirrorKind::kData;
+  });
   while (!missing_mirrors.empty()) {
     const ConversionGoal::DataMirror first = missing_mirrors.front();
     const size_t count = std::erase_if(missing_mirrors, [&](const auto& mirror) {
@@ -165,6 +169,17 @@ Result<ConversionPlan> list_changes(const FileLayout& layout, const ConversionGo
   if (goal.sync_mode && layout.sync_mode != *goal.sync_mode)
     plan.additions.push_back({.action = MirrorAction::kSetSyncMode, .sync_mode = *goal.sync_mode});
   return plan;
+}
+
+// Returns the refusal that the shard would give a removal of `plan` for a lack of failure domains.
+Status check_removal_placement(FileLayout layout, const ConversionPlan& plan, const ClusterMap& map) {
+  for (const MirrorChange& addition : plan.additions) apply_addition(layout, addition);
+  for (const MirrorChange& removal : plan.removals) {
+    if (const Mirror& mirror = *find_mirror(layout, removal.mirror_id); mirror.kind == MirrorKind::kParity)
+      RIDGE_TRY(check_placement_without_parity(layout, mirror, map));
+    remove_mirror(layout, removal.mirror_id);
+  }
+  return {};
 }
 
 // A goal that only undoes an unfinished conversion needs no such step: it ends with the last replacement.
@@ -273,7 +288,8 @@ Result<ConversionPlan> plan_conversion(const FileLayout& layout, const Conversio
   // mirror or removes a surplus one, so the loop ends.
   FileLayout future_layout = layout;
   std::optional<MirrorChange> first_step;
-  for (ConversionPlan rest = plan; !can_place_additions(future_layout, rest.additions, map);) {
+  ConversionPlan rest = plan;
+  while (!can_place_additions(future_layout, rest.additions, map)) {
     const std::optional<MirrorChange> step = choose_incremental_step(future_layout, rest, goal, map);
     if (!step) return plan;  // The shard refuses an addition, and names the cause.
     if (!first_step) first_step = step;
@@ -283,6 +299,7 @@ Result<ConversionPlan> plan_conversion(const FileLayout& layout, const Conversio
       apply_addition(future_layout, *step);
     RIDGE_ASSIGN(rest, list_changes(future_layout, goal));
   }
+  RIDGE_TRY(check_removal_placement(std::move(future_layout), rest, map));
   plan.incremental_step = first_step;
   return plan;
 }

@@ -60,16 +60,18 @@ Status check_retained_copy_count(const FileLayout& layout, MirrorId mirror_id, s
 }  // namespace
 
 Status check_placement_without_parity(FileLayout layout, const Mirror& parity, const ClusterMap& map) {
-  const uint32_t old_required_count = get_required_domain_count(layout);
+  const PoolId pool_id = get_mirror_pool(layout, parity);
+  const auto get_required_counts = [&] {
+    return std::pair(get_required_domain_count(layout), get_required_domain_count(select_pool_mirrors(layout, pool_id)));
+  };
+  const auto [old_count, old_pool_count] = get_required_counts();
   std::erase(layout.mirrors, parity);
-  const uint32_t required_count = get_required_domain_count(layout);
-  if (required_count <= old_required_count) return {};
-  const uint32_t domain_count = count_usable_domains(map);
-  if (required_count <= domain_count) return {};
-  return make_error(ErrorCode::kRefused,
-                    "without parity mirror {} the layout cannot be placed: it needs {} failure domains, and "
-                    "the cluster has {}; delete its data mirror {} instead",
-                    parity.id, required_count, domain_count, parity.source_mirror_id);
+  const auto [count, pool_count] = get_required_counts();
+  if (count <= old_count && pool_count <= old_pool_count) return {};
+  const Status status = check_pool_placement(layout, pool_id, map);
+  if (status) return {};
+  return make_error(ErrorCode::kRefused, "without parity mirror {} {}; delete its data mirror {} instead",
+                    parity.id, status.error().message, parity.source_mirror_id);
 }
 
 Status check_retained_redundancy(const FileLayout& layout, MirrorId mirror_id) {
@@ -96,12 +98,6 @@ void LayoutEditor::recheck_all_chunks() {
 }
 
 Status LayoutEditor::change_mirrors(FileLayout changed_layout, PoolId changed_pool_id) {
-  const uint32_t required_count = get_required_domain_count(changed_layout);
-  if (const uint32_t domain_count = count_usable_domains(map_); required_count > domain_count) {
-    return make_error(ErrorCode::kRefused,
-                      "the layout cannot be placed: it needs {} failure domains, and the cluster has {}",
-                      required_count, domain_count);
-  }
   RIDGE_TRY(check_pool_placement(changed_layout, changed_pool_id, map_));
   layout_ = std::move(changed_layout);
   recheck_all_chunks();

@@ -101,12 +101,18 @@ Status check_pool_placement(const FileLayout& layout, PoolId pool_id, const Clus
   if (pool_id != kDefaultPool && find_pool(map, pool_id) == nullptr)
     return make_error(ErrorCode::kRefused, "unknown pool {}; see 'ridge pool list'",
                       get_pool_name(map, pool_id));
-  const uint32_t required_count = get_required_domain_count(select_pool_mirrors(layout, pool_id));
-  const uint32_t domain_count = count_usable_domains(map, pool_id);
-  if (required_count <= domain_count) return {};
+  const uint32_t required_count = get_required_domain_count(layout);
+  if (const uint32_t domain_count = count_usable_domains(map); required_count > domain_count) {
+    return make_error(ErrorCode::kRefused,
+                      "the layout cannot be placed: it needs {} failure domains, and the cluster has {}",
+                      required_count, domain_count);
+  }
+  const uint32_t pool_required_count = get_required_domain_count(select_pool_mirrors(layout, pool_id));
+  const uint32_t pool_domain_count = count_usable_domains(map, pool_id);
+  if (pool_required_count <= pool_domain_count) return {};
   return make_error(ErrorCode::kRefused,
                     "the layout cannot be placed: it needs {} failure domains in pool {}, which has {}",
-                    required_count, get_pool_name(map, pool_id), domain_count);
+                    pool_required_count, get_pool_name(map, pool_id), pool_domain_count);
 }
 
 Status check_policy_placement(const Policy& policy, const ClusterMap& map) {

@@ -269,6 +269,23 @@ uint64_t count_deferred_bytes(const FileLayout& layout, const Chunk& chunk, cons
                   get_index_reservation(map, get_mirror_pool(layout, mirror), blob_count));
 }
 
+// Counts the domains of the pool in which the mirrors of other pools have current data units.
+uint32_t count_occupied_domains(const Chunk& chunk, const FileLayout& layout, PoolId pool_id, const ClusterMap& map) {
+  absl::InlinedVector<DomainId, 16> domain_ids;
+  for (const ChunkCopy& copy : chunk.copies) {
+    const Mirror* mirror = find_mirror(layout, copy.mirror_id);
+    if (copy.generation != chunk.generation || copy.layers.empty() || mirror == nullptr || mirror->pool_id == pool_id) continue;
+    for (const BlobRef& blob : copy.layers.back().units) {
+      if (const TargetInfo* target = map.find_target(blob.target_id)) domain_ids.push_back(target->domain_id);
+    }
+  }
+  return std::ranges::count_if(domain_ids, [&](DomainId domain_id) {
+    return std::ranges::any_of(map.targets, [&](const TargetInfo& target) {
+      return target.domain_id == domain_id && target.pool_id == pool_id;
+    });
+  });
+}
+
 void derive_deferred_space(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
                            ChunkFlags& flags) {
   const ChunkCopy& copy = get_current_copy(chunk);
@@ -282,9 +299,11 @@ void derive_deferred_space(const FileLayout& layout, const Chunk& chunk, const C
         demand.byte_count += count_deferred_bytes(layout, chunk, mirror, folded_bytes, map);
     }
     if (demand.byte_count == 0) continue;
-    demand.domain_count = pool_ids.size() == 1
-                              ? get_required_domain_count(layout, folded_bytes)
-                              : get_required_domain_count(select_pool_mirrors(layout, pool_id), folded_bytes);
+    demand.domain_count = get_required_domain_count(layout, folded_bytes);
+    if (pool_ids.size() > 1) {
+      demand.domain_count = std::min(demand.domain_count, get_required_domain_count(select_pool_mirrors(layout, pool_id), folded_bytes) +
+                                     count_occupied_domains(chunk, layout, pool_id, map));
+    }
     flags.deferred_bytes += demand.byte_count;
     if (pool_id == kDefaultPool)
       flags.domain_count = demand.domain_count;
@@ -367,8 +386,11 @@ ResyncPlan plan_resync(const FileLayout& layout, const Chunk& chunk, const Clust
       plan_blobs();
     }
   }
-  // An evacuation skips a blob that cannot move.
-  if (is_readable && scope.evacuated_target_ids.empty()) {
+  // A target that is up and only does not answer would count as a destination.
+  if (is_readable && std::ranges::all_of(scope.evacuated_target_ids, [&](TargetId target_id) {
+        const TargetInfo* target = map.find_target(target_id);
+        return target != nullptr && target->state != TargetState::kUp;
+      })) {
     const bool is_blocked = is_plan_blocked(layout, chunk, map, plan);
     if (is_blocked || (!is_degraded && !plan.replaced_blob_ids.empty() &&
                        lowers_fault_tolerance(layout, chunk, plan, map))) {

@@ -6,6 +6,7 @@
 
 #include "layout/media.h"
 #include "layout/pools.h"
+#include "layout/relocation.h"
 #include "report/server_summary.h"
 
 namespace ridge {
@@ -34,8 +35,8 @@ void add_servers(std::vector<double>& counts, size_t server_count, size_t max_ch
   }
 }
 
-// Returns the chance that some group of the pool loses more than `tolerance` servers.
-double compute_pool_probability(const ClusterMap& map, PoolId pool_id, uint32_t tolerance,
+// Returns the chance that one of `groups` loses more than `tolerance` servers.
+double compute_pool_probability(const ClusterMap& map, const ServersByGroup& groups, uint32_t tolerance,
                                 uint32_t loss_count) {
   std::set<ServerId> server_ids;
   for (const TargetInfo& target : map.targets) {
@@ -45,7 +46,7 @@ double compute_pool_probability(const ClusterMap& map, PoolId pool_id, uint32_t 
   all_counts.front() = 1;
   std::vector<double> safe_counts = all_counts;
   add_servers(all_counts, server_ids.size(), loss_count);
-  for (const auto& [group_id, members] : list_group_servers(map, pool_id)) {
+  for (const auto& [group_id, members] : groups) {
     add_servers(safe_counts, members.size(), tolerance);
     for (const ServerId server_id : members) server_ids.erase(server_id);
   }
@@ -85,12 +86,16 @@ double compute_loss_probability(const ClusterMap& map, const Policy& policy, uin
   const FileLayout layout = make_file_layout(policy);
   double probability = 1;
   for (const PoolId pool_id : list_synchronized_pools(layout)) {
+    const uint32_t mirror_count = std::ranges::count(select_pool_mirrors(layout, pool_id).mirrors, MirrorKind::kData, &Mirror::kind);
+    const Geometry geometry = policy.geometry;
+    ServersByGroup groups = list_group_servers(map, pool_id);
+    // So many units may be anywhere in the pool without being displaced.
+    if (size_t{mirror_count} * (geometry.data_unit_count + geometry.parity_unit_count) > kMaxGroupedUnitCount) {
+      for (auto& [group_id, members] : std::exchange(groups, {})) groups[{}].merge(members);
+    }
     // Two stripes may share failure domains, so the parity counts once.
-    const uint32_t tolerance =
-        policy.geometry.parity_unit_count +
-        std::ranges::count(select_pool_mirrors(layout, pool_id).mirrors, MirrorKind::kData, &Mirror::kind) -
-        1;
-    probability = std::min(probability, compute_pool_probability(map, pool_id, tolerance, loss_count));
+    const uint32_t tolerance = geometry.parity_unit_count + mirror_count - 1;
+    probability = std::min(probability, compute_pool_probability(map, groups, tolerance, loss_count));
   }
   return probability;
 }

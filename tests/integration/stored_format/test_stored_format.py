@@ -154,6 +154,23 @@ def test_incomplete_mirror_is_not_read_after_the_loss_of_the_other(tmp_path: Pat
         assert b"mirror 2 lacks bytes [100, 1000000)" in cluster.run("fsck", exit_code=1).stdout
 
 
+@pytest.mark.parametrize("cluster", ["0.5.0-ended-conversion"], indirect=True)
+def test_mirrors_on_one_host_are_separated(cluster: Cluster) -> None:
+    old_layouts = parse_json_lines((cluster.directory / "layouts.json").read_bytes())
+    assert 0 in {layout["fault_tolerance"] for layout in old_layouts}
+    cluster.run("upgrade", "finalize")
+    cluster.wait_for_resync()
+    assert {layout["fault_tolerance"] for layout in cluster.run_json("layout", "-r", "ridge:/")} == {1}
+    cluster.run("fsck")
+
+
+@pytest.mark.parametrize("cluster", ["0.5.0-ended-conversion"], indirect=True)
+def test_replacement_of_an_ended_conversion_counts_as_a_mirror(cluster: Cluster) -> None:
+    cluster.run("mirror", "convert", "--pool", "disk", "ridge:/1")
+    assert list_pools(cluster, "/1") == ["disk", "disk"]
+    assert cluster.read_file("/1") == b"x" * 100_000
+
+
 def test_retained_snapshot_is_restored(cluster: Cluster) -> None:
     server = cluster.get_layout("/parity/overwritten")["mirrors"][0]["servers"][0]
     cluster.run_local("kill", server)

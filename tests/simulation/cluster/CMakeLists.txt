@@ -12,7 +12,7 @@ foreach(source IN LISTS product_sources)
   endif()
 endforeach()
 
-file(GLOB sources CONFIGURE_DEPENDS *.cc ../kernel/*.cc)
+file(GLOB sources CONFIGURE_DEPENDS *.cc ../kernel/*.cc ../files/file_cluster.cc)
 list(FILTER sources EXCLUDE REGEX "(_model|tree_state)\\.cc$")
 add_executable(cluster_simulation ${sources} ${hooked_sources})
 target_compile_definitions(cluster_simulation PRIVATE RIDGE_SIMULATION_HOOKS)
@@ -37,6 +37,7 @@ add_test(NAME simulation_lifecycle COMMAND ${simulate} --jobs 1 --seed-count 10 
 add_test(NAME simulation_override COMMAND ${simulate} --jobs 1 --seed-count 100 --override)
 add_test(NAME simulation_placement COMMAND ${simulate} --jobs 1 --seed-count 20 --placement)
 add_test(NAME simulation_power_cut COMMAND ${simulate} --jobs 1 --seed-count 60 --power-cut)
+add_test(NAME simulation_protection COMMAND ${simulate} --jobs 1 --seed-count 24 --protection)
 add_test(NAME simulation_rebalancing COMMAND ${simulate} --jobs 1 --seed-count 20 --rebalancing)
 add_test(NAME simulation_repair_order COMMAND ${simulate} --jobs 1 --seed-count 10 --repair-order)
 add_test(NAME simulation_rotating COMMAND ${simulate} --jobs 1 --seed-count 6 --rotating)
@@ -211,6 +212,13 @@ ridge_add_planted_bug_test(witnesses-confirm-old-disk "stale read after a power 
 ridge_add_planted_bug_test(witnesses-ignore-override "stale read after a power cut" --power-cut)
 ridge_add_planted_bug_test(target-index-omits-group "hidden loss|no convergence|target index")
 ridge_add_planted_bug_test(writer-resync-ignores-later-writes "stale read|two versions|wrong mirror")
+
+# Whether a file counts as protected.
+ridge_add_planted_bug_test(late-result-marks-blob-missing "intact file is lost" --protection)
+ridge_add_planted_bug_test(lost-verdict-outlives-pass "unsafe answer" --protection)
+ridge_add_planted_bug_test(placement-compares-one-generation "unsafe answer" --protection)
+ridge_add_planted_bug_test(repair-waits-for-snapshot-release "no convergence of a drain" --protection)
+ridge_add_planted_bug_test(replacement-outlives-conversion "wrong mirror count" --protection)
 
 # The trash.
 ridge_add_planted_bug_test(purge-ignores-other-links "data loss in the trash")

@@ -28,6 +28,7 @@
 #include "simulation/cluster/override_check.h"
 #include "simulation/cluster/placement_check.h"
 #include "simulation/cluster/power_cut_check.h"
+#include "simulation/cluster/protection_check.h"
 #include "simulation/cluster/rebalancing_check.h"
 #include "simulation/cluster/repair_order_check.h"
 #include "simulation/cluster/rotating_disk_check.h"
@@ -170,6 +171,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   bool should_check_override = false;
   bool should_check_placement = false;
   bool should_check_power_cut = false;
+  bool should_check_protection = false;
   bool should_check_rebalancing = false;
   bool should_check_repair_order = false;
   bool should_check_rotating_disks = false;
@@ -191,6 +193,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   parser.add_flag("--override", should_check_override, "Runs only the check of overridden shards");
   parser.add_flag("--placement", should_check_placement, "Runs only the check of pools and placement groups");
   parser.add_flag("--power-cut", should_check_power_cut, "Runs only the check of a power cut");
+  parser.add_flag("--protection", should_check_protection, "Runs only the checks of the waits for protection");
   parser.add_flag("--rebalancing", should_check_rebalancing,
                   "Runs only the check of rebalancing in an outage");
   parser.add_flag("--repair-order", should_check_repair_order, "Runs only the check of the order of repairs");
@@ -219,6 +222,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
           if (should_check_override) return ridge::check_override(simulator);
           if (should_check_placement) return ridge::check_pools_and_groups(simulator);
           if (should_check_power_cut) return ridge::check_power_cut(simulator);
+          if (should_check_protection) return ridge::check_protection(seed);
           if (should_check_rebalancing) return ridge::check_rebalancing(simulator);
           if (should_check_repair_order) return ridge::check_repair_order(simulator);
           if (should_check_rotating_disks) return ridge::check_rotating_disks(simulator);

@@ -130,11 +130,13 @@ std::vector<InodeId> ResyncQueue::scan_all_sections(Transaction& transaction, ui
 }
 
 std::optional<InodeId> ResyncQueue::pop(Leadership& leadership, QueueSection section) {
-  if (section == QueueSection::kRedundant && !prioritized_files_.empty()) {
-    std::deque<InodeId>& inode_ids = prioritized_files_.begin()->second;
+  const bool is_exposed = section == QueueSection::kExposed;
+  if (const auto entry = is_exposed ? prioritized_files_.find(0) : prioritized_files_.upper_bound(0);
+      !is_parked(section) && entry != prioritized_files_.end()) {
+    std::deque<InodeId>& inode_ids = entry->second;
     const InodeId inode_id = inode_ids.front();
     inode_ids.pop_front();
-    if (inode_ids.empty()) prioritized_files_.erase(prioritized_files_.begin());
+    if (inode_ids.empty()) prioritized_files_.erase(entry);
     return inode_id;
   }
   std::deque<InodeId>& buffer = readers_[to_integer(section)].buffer;

@@ -1,0 +1,184 @@
+"""Files keep their redundancy through unfinished conversions, maintenance, full pools and resync backlogs."""
+
+import contextlib
+
+import pytest
+from file_trees import MIB, make_bytes, write_files
+from harness import manage_cluster, wait_until
+from test_maintenance import has_redundancy, list_layouts, write_tree
+
+CONTENTS = make_bytes(300_000, "protection")
+
+
+@pytest.fixture
+def start_pools(tmp_path_factory):
+    """Starts a cluster with the pools flash and disk. The servers of flash have the lowest numbers."""
+    with contextlib.ExitStack() as stack:
+
+        def start(flash_count, disk_count, *options):
+            cluster = stack.enter_context(manage_cluster(tmp_path_factory.mktemp("cluster")))
+            cluster.run_local("up", "--pool", f"flash:{flash_count}", "--pool", f"disk:{disk_count}",
+                              "--meta", 1, "--meta-threads", 1, "--shards", 1, *options)
+            return cluster
+
+        yield start
+
+
+def list_mirror_ids(cluster, path):
+    return [mirror["id"] for mirror in cluster.get_layout(path)["mirrors"]]
+
+
+def fill_directory(cluster, path, local_directory, file_size):
+    """Copies files to `path` until the cluster has no space."""
+    local_directory.mkdir()
+    for index in range(16):
+        (local_directory / str(index)).write_bytes(make_bytes(file_size, index))
+    for index in range(1000):
+        result = cluster.run("cp", "-r", local_directory, f"ridge:{path}/{index}", exit_code=None)
+        if result.returncode != 0:
+            assert b"space" in result.stderr + result.stdout
+            return
+    raise AssertionError(f"{path} did not fill the cluster")
+
+
+def stop_for_maintenance(cluster, server_name):
+    cluster.run("maintenance", "start", server_name, "--duration", "4h")
+    cluster.run_local("kill", server_name)
+    wait_until(lambda: cluster.run_json("server", "list", server_name)[0]["state"] != "up",
+               f"{server_name} is down")
+
+
+@pytest.mark.parametrize("is_kept_by_conversion", [True, False])
+@pytest.mark.parametrize("is_moved_by_rule", [True, False])
+def test_mirrors_kept_after_a_killed_conversion_both_move(start_pools, is_kept_by_conversion,
+                                                          is_moved_by_rule):
+    cluster = start_pools(2, 2)
+    cluster.run("mkdir", "ridge:/run")
+    cluster.run("policy", "set", "ridge:/run", "-N", 2, "--pool", "flash")
+    cluster.write_file("/run/a", CONTENTS)
+    cluster.wait_for_resync()
+    cluster.run_local("pause", "storage-0", "storage-1")
+    conversion = cluster.spawn("mirror", "convert", "--pool", "disk", "ridge:/run/a")
+    wait_until(lambda: list_mirror_ids(cluster, "/run/a") == [1, 2, 3, 4], "the new mirrors exist")
+    conversion.kill()
+    conversion.wait()
+    cluster.run_local("resume", "storage-0", "storage-1")
+    cluster.run("repair", "wait", "--timeout", "2m")
+    cluster.wait_for_resync()
+    if is_kept_by_conversion:
+        cluster.run("mirror", "convert", "-N", 2, "--pool", "flash,disk", "ridge:/run/a")
+    else:
+        for mirror_id in (2, 4):
+            cluster.run("mirror", "delete", "--mirror-id", mirror_id, "ridge:/run/a")
+
+    if is_moved_by_rule:
+        cluster.run("lifecycle", "set", "ridge:/run", "--convert-after", "1s", "--pool", "disk")
+        wait_until(lambda: 1 not in list_mirror_ids(cluster, "/run/a"), "the rule has converted the file")
+    else:
+        cluster.run("mirror", "convert", "--pool", "disk", "ridge:/run/a")
+    layout = cluster.get_layout("/run/a")
+    assert ([mirror["pool"] for mirror in layout["mirrors"]], layout["fault_tolerance"]) == (["disk"] * 2, 1)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("policy", [("-N", 2), ("--ec", "2+2")], ids=["exposed", "redundant"])
+def test_degraded_files_are_repaired_before_a_backlog_of_stale_ones(start_pools, tmp_path, policy):
+    backlog_count = 30_000
+    cluster = start_pools(5, 2)
+    write_tree(cluster, tmp_path / "old", *policy, "--pool", "flash")
+    server_name = cluster.get_layout("/old/file-0")["mirrors"][0]["servers"][0]
+    cluster.run("resync", "pause")
+    cluster.run("policy", "set", "ridge:/", "-N", 2, "--pool", "disk")
+    write_files(tmp_path / "burst", backlog_count, max_size=100)
+    cluster.run("cp", "-r", tmp_path / "burst", "ridge:/burst")
+    assert cluster.get_status()["stale_file_count"] == backlog_count
+
+    # Repair also runs during a pause, so the server fails only afterwards. The stopped workers keep the
+    # backlog until then.
+    cluster.run_local("pause", "storage-5", "storage-6")
+    cluster.run("resync", "resume")
+    cluster.run("server", "fail", server_name)
+    cluster.run_local("resume", "storage-5", "storage-6")
+    while (status := cluster.get_status())["stale_file_count"] > 0:
+        assert status["degraded_file_count"] == 0 or status["stale_file_count"] > backlog_count // 2
+    cluster.run("repair", "wait", "--timeout", "2m")
+    assert cluster.get_status()["degraded_file_count"] == 0
+
+
+@pytest.mark.slow
+def test_maintenance_rebuilds_files_of_a_full_pool(start_pools, tmp_path):
+    cluster = start_pools(4, 4, "--capacity", "32M")
+    cluster.run("policy", "set", "ridge:/", "-N", 2, "--pool", "flash")
+    fill_directory(cluster, "", tmp_path / "files", MIB // 2)
+    cluster.wait_for_resync()
+    stop_for_maintenance(cluster, "storage-0")
+    wait_until(lambda: has_redundancy(cluster, "/"), "all files have redundancy", timeout_s=120, interval_s=1)
+
+
+def test_maintenance_rewrites_a_striped_mirror(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=5, has_trash=True)
+    write_tree(cluster, tmp_path / "tree", "--ec", "4+1")
+    cluster.run("mirror", "convert", "-r", "-N", 2, "ridge:/tree")
+    stop_for_maintenance(cluster, "storage-0")
+    wait_until(lambda: has_redundancy(cluster, "/tree"), "all files have redundancy", interval_s=0.5)
+
+
+def test_maintenance_rebuilds_the_contents_before_o_trunc(start_cluster):
+    cluster = start_cluster(storage_count=3, has_trash=True)
+    cluster.run("policy", "set", "ridge:/", "-N", 2)
+    cluster.write_file("/a", CONTENTS)
+    cluster.wait_for_resync()
+    holder_names = [mirror["servers"][0] for mirror in cluster.get_layout("/a")["mirrors"]]
+    [spare_name] = {f"storage-{index}" for index in range(3)} - set(holder_names)
+    with open(cluster.mount() / "a", "wb"):
+        stop_for_maintenance(cluster, holder_names[0])
+        wait_until(lambda: cluster.run_json("server", "list", spare_name)[0]["blob_count"] == 1,
+                   f"{spare_name} has a copy", interval_s=0.5)
+
+
+@pytest.mark.slow
+def test_accepted_writes_fit_in_a_second_pool_on_the_same_hosts(start_pools, tmp_path):
+    cluster = start_pools(3, 3, "--domains", 3, "--capacity", "32M")
+    cluster.run_local("kill", *(row["name"] for row in cluster.run_json("server", "list", "--domain", "rack-0")))
+    cluster.run_local("up", "--capacity", "512M")
+    cluster.run("policy", "set", "ridge:/", "-N", 2, "--pool", "flash,disk")
+    cluster.run("resync", "pause")
+    fill_directory(cluster, "", tmp_path / "files", MIB // 16)
+    cluster.run("resync", "resume")
+    cluster.wait_for_resync()
+    assert all(layout["protected"] for layout in list_layouts(cluster, "/").values())
+
+
+def test_loss_probability_covers_stripes_beyond_a_placement_group(start_cluster):
+    cluster = start_cluster("--group-size", 7, "--capacity", "64M", storage_count=26)
+    cluster.run("policy", "set", "ridge:/", "--ec", "22+3")
+    assert cluster.get_status()["six_server_loss_probability"] == 1
+
+
+def test_conversion_over_a_quota_deletes_the_mirror_that_it_added(start_pools):
+    cluster = start_pools(3, 3)
+    cluster.run("mkdir", "ridge:/run")
+    cluster.run("policy", "set", "ridge:/run", "-N", 1, "--pool", "flash")
+    cluster.write_file("/run/a", bytes(4 * MIB))
+    cluster.run("quota", "set", "ridge:/run", "--stored-bytes", "9M")
+    result = cluster.run("mirror", "convert", "-N", 2, "--ec", "2+1", "--pool", "flash,disk", "ridge:/run/a",
+                         exit_code=3)
+    assert b"quota" in result.stdout + result.stderr
+    assert list_mirror_ids(cluster, "/run/a") == [1]
+
+
+def test_conversion_deletes_a_surplus_mirror_before_parity(start_cluster):
+    cluster = start_cluster(storage_count=4, has_trash=True)
+    cluster.run("mirror", "create", "-N", 3, "--ec", "3+1", "ridge:/a")
+    cluster.write_file("/a", CONTENTS)
+    cluster.run("mirror", "convert", "-N", 2, "ridge:/a")
+    assert list_mirror_ids(cluster, "/a") == [1, 2]
+
+
+def test_refused_conversion_deletes_a_mirror_together_with_its_parity(start_pools):
+    cluster = start_pools(4, 4, "--domains", 4)
+    cluster.run("mirror", "create", "-N", 3, "ridge:/a")
+    cluster.run("mirror", "extend", "--mirror-id", 2, "--ec", "2+1", "ridge:/a")
+    cluster.write_file("/a", CONTENTS)
+    cluster.run("mirror", "convert", "--pool", "flash,disk,disk", "ridge:/a", exit_code=3)
+    assert list_mirror_ids(cluster, "/a") == [1, 2, 3, 4]
