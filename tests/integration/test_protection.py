@@ -1,10 +1,12 @@
 """Files keep their redundancy through unfinished conversions, maintenance, full pools and resync backlogs."""
 
 import contextlib
+import os
 
 import pytest
 from file_trees import MIB, make_bytes, write_files
 from harness import manage_cluster, wait_until
+from known_issues import check_outcome, mark_known_issue
 from test_maintenance import has_redundancy, list_layouts, write_tree
 
 CONTENTS = make_bytes(300_000, "protection")
@@ -182,3 +184,58 @@ def test_refused_conversion_deletes_a_mirror_together_with_its_parity(start_pool
     cluster.write_file("/a", CONTENTS)
     cluster.run("mirror", "convert", "--pool", "flash,disk,disk", "ridge:/a", exit_code=3)
     assert list_mirror_ids(cluster, "/a") == [1, 2, 3, 4]
+
+
+@mark_known_issue("`du` counts the blobs of a server that is down as intact")
+def test_du_counts_a_file_on_a_stopped_server_as_unprotected(start_cluster):
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    cluster.run("policy", "set", "ridge:/", "-N", 2)
+    cluster.write_file("/a", CONTENTS)
+    cluster.wait_for_resync()
+    cluster.run_local("kill", "storage-0")
+    wait_until(lambda: cluster.get_status()["unprotected_file_count"] == 1, "status counts the file")
+    check_outcome(cluster.run_json("du", "ridge:/")[0]["unprotected_file_count"], 1)
+
+
+@mark_known_issue("no report has the lost files of the trash")
+def test_lost_file_in_the_trash_is_reported(start_cluster):
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    cluster.run("policy", "set", "ridge:/", "-N", 1)
+    cluster.write_file("/a", CONTENTS)
+    [server_name] = cluster.get_layout("/a")["mirrors"][0]["servers"]
+    cluster.run("rm", "ridge:/a")
+    cluster.run_local("wipe", server_name)
+    cluster.run("server", "fail", server_name)
+    cluster.run("repair", "wait", "--timeout", "2m", exit_code=None)
+    reports = [cluster.run(*command, exit_code=None).stdout
+               for command in (("lost", "list", "--json"), ("trash", "list", "--json", "ridge:/"))]
+    check_outcome(any(b"lost" in report for report in reports), True)
+
+
+@pytest.mark.slow
+@mark_known_issue("a mount stores all queued versions of a chunk at once", is_deterministic=False)
+def test_overwrites_of_one_file_fit_in_an_empty_cluster(start_cluster):
+    cluster = start_cluster("--capacity", "64M", storage_count=6)
+    contents = make_bytes(32 * MIB)
+    error_number = 0
+    try:
+        with open(cluster.mount() / "a", "wb", buffering=0) as file:
+            for _ in range(100):
+                os.pwrite(file.fileno(), contents, 0)
+    except OSError as error:
+        error_number = error.errno
+    check_outcome(error_number, 0)
+
+
+@pytest.mark.slow
+@mark_known_issue("a target that stores more than its capacity does not compact")
+def test_deletions_free_space_after_the_capacity_is_lowered(start_cluster, tmp_path):
+    cluster = start_cluster("--capacity", "256M", storage_count=1)
+    cluster.run("policy", "set", "ridge:/", "-N", 1)
+    names = list(write_files(tmp_path / "tree", 1000, max_size=100_000))
+    cluster.run("cp", "-r", tmp_path / "tree", "ridge:/tree")
+    cluster.run_local("kill", "storage-0")
+    cluster.run_local("up", "--capacity", "32M")
+    cluster.run("rm", *(f"ridge:/tree/{name}" for index, name in enumerate(names) if index % 10 != 0))
+    wait_until(lambda: cluster.get_status()["pending_deletion_count"] == 0, "the blobs are deleted")
+    check_outcome(cluster.run("cp", "-", "ridge:/new", stdin=CONTENTS, exit_code=None).returncode, 0)
