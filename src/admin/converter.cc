@@ -16,7 +16,8 @@ constexpr int kMaxConversionStepCount = 4 * kMaxDataMirrorCount;
 
 // False for the errors of a shard that does not answer, or of a file that is gone.
 bool should_roll_back(ErrorCode code) {
-  return code == ErrorCode::kRefused || code == ErrorCode::kNoSpace || code == ErrorCode::kQuotaExceeded || code == ErrorCode::kDataUnavailable;
+  return code == ErrorCode::kRefused || code == ErrorCode::kNoSpace || code == ErrorCode::kQuotaExceeded ||
+         code == ErrorCode::kDataUnavailable;
 }
 
 class Converter {
@@ -114,7 +115,8 @@ class Converter {
       remove_mirror(layout, removal.mirror_id);
     }
     // After an addition, the verdict would depend on where resync puts the new blobs.
-    if (plan.additions.empty() && !plan.removals.empty() && has_down_target(*fetcher_.get_connection().get_map())) {
+    if (plan.additions.empty() && !plan.removals.empty() &&
+        has_down_target(*fetcher_.get_connection().get_map())) {
       plan.removals.front().is_dry_run = true;
       const auto reply = co_await admin_.change_mirrors(inode_id_, plan.removals.front());
       // The conversion would first resync a stale mirror.

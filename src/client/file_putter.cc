@@ -52,7 +52,7 @@ Task<Result<FileLayout>> fetch_put_layout(ClientContext& context, const Credenti
 bool has_same_shape(const FileLayout& left, const FileLayout& right) {
   return left.sync_mode == right.sync_mode &&
          std::ranges::equal(left.mirrors, right.mirrors, {}, &Mirror::geometry, &Mirror::geometry) &&
- std::ranges::equal(left.mirrors, right.mirrors, {}, &Mirror::pool_id, &Mirror::pool_id);
+         std::ranges::equal(left.mirrors, right.mirrors, {}, &Mirror::pool_id, &Mirror::pool_id);
 }
 
 std::vector<ChunkIndex> list_data_chunks(const FileSource& source) {
@@ -204,7 +204,8 @@ Task<Result<InodeReply>> FilePutter::store_and_commit(const Credentials& credent
   for (int attempt_count = 1;; ++attempt_count) {
     const ShardId shard_id = remote_inode_id ? get_shard_id(*remote_inode_id)
                                              : context_.names.get_name_shard(link.directory_id, link.name);
-    Result<StoredChunks> stored_chunks = co_await store_source(shard_id, fetched_layout ? *fetched_layout : layout, source);
+    Result<StoredChunks> stored_chunks =
+        co_await store_source(shard_id, fetched_layout ? *fetched_layout : layout, source);
     // `layout` is a hint, and may name a full pool that the policy no longer has.
     if (stored_chunks.has_error_code(ErrorCode::kNoSpace) && !fetched_layout) {
       RIDGE_CO_ASSIGN(fetched_layout, co_await fetch_put_layout(context_, credentials, link, options));

@@ -4,7 +4,8 @@
 //
 // The placement rule compares layers of one generation. So the current copies of a chunk are kept aligned:
 // their layers have the same generations, and a merge covers the same layers in each. The copies that a
-// conversion moves to another pool are left out. If that or a fault leaves an overlap (overlap.h), all are folded.
+// conversion moves to another pool are left out. If that or a fault leaves an overlap (overlap.h), all are
+// folded.
 
 #include "layout/resync_plan.h"
 

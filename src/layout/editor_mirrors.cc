@@ -62,7 +62,8 @@ Status check_retained_copy_count(const FileLayout& layout, MirrorId mirror_id, s
 Status check_placement_without_parity(FileLayout layout, const Mirror& parity, const ClusterMap& map) {
   const PoolId pool_id = get_mirror_pool(layout, parity);
   const auto get_required_counts = [&] {
-    return std::pair(get_required_domain_count(layout), get_required_domain_count(select_pool_mirrors(layout, pool_id)));
+    return std::pair(get_required_domain_count(layout),
+                     get_required_domain_count(select_pool_mirrors(layout, pool_id)));
   };
   const auto [old_count, old_pool_count] = get_required_counts();
   std::erase(layout.mirrors, parity);

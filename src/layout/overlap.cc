@@ -20,8 +20,9 @@ bool are_copies_aligned(const CopyList& copies) {
     return left.generation == right.generation && (layers.size() == 1 || left.ranges == right.ranges);
   };
   return std::ranges::adjacent_find(layers, {}, &Layer::generation) == layers.end() &&
-         std::all_of(copies.begin() + 1, copies.end(),
-                     [&](const ChunkCopy* copy) { return std::ranges::equal(copy->layers, layers, is_aligned); });
+         std::all_of(copies.begin() + 1, copies.end(), [&](const ChunkCopy* copy) {
+           return std::ranges::equal(copy->layers, layers, is_aligned);
+         });
 }
 
 bool has_overlap(const Chunk& chunk, const CopyList& copies, const ClusterMap& map) {

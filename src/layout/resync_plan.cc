@@ -270,11 +270,14 @@ uint64_t count_deferred_bytes(const FileLayout& layout, const Chunk& chunk, cons
 }
 
 // Counts the domains of the pool in which the mirrors of other pools have current data units.
-uint32_t count_occupied_domains(const Chunk& chunk, const FileLayout& layout, PoolId pool_id, const ClusterMap& map) {
+uint32_t count_occupied_domains(const Chunk& chunk, const FileLayout& layout, PoolId pool_id,
+                                const ClusterMap& map) {
   absl::InlinedVector<DomainId, 16> domain_ids;
   for (const ChunkCopy& copy : chunk.copies) {
     const Mirror* mirror = find_mirror(layout, copy.mirror_id);
-    if (copy.generation != chunk.generation || copy.layers.empty() || mirror == nullptr || mirror->pool_id == pool_id) continue;
+    if (copy.generation != chunk.generation || copy.layers.empty() || mirror == nullptr ||
+        mirror->pool_id == pool_id)
+      continue;
     for (const BlobRef& blob : copy.layers.back().units) {
       if (const TargetInfo* target = map.find_target(blob.target_id)) domain_ids.push_back(target->domain_id);
     }
@@ -301,8 +304,9 @@ void derive_deferred_space(const FileLayout& layout, const Chunk& chunk, const C
     if (demand.byte_count == 0) continue;
     demand.domain_count = get_required_domain_count(layout, folded_bytes);
     if (pool_ids.size() > 1) {
-      demand.domain_count = std::min(demand.domain_count, get_required_domain_count(select_pool_mirrors(layout, pool_id), folded_bytes) +
-                                     count_occupied_domains(chunk, layout, pool_id, map));
+      demand.domain_count = std::min(
+          demand.domain_count, get_required_domain_count(select_pool_mirrors(layout, pool_id), folded_bytes) +
+                                   count_occupied_domains(chunk, layout, pool_id, map));
     }
     flags.deferred_bytes += demand.byte_count;
     if (pool_id == kDefaultPool)

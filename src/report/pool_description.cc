@@ -86,11 +86,13 @@ double compute_loss_probability(const ClusterMap& map, const Policy& policy, uin
   const FileLayout layout = make_file_layout(policy);
   double probability = 1;
   for (const PoolId pool_id : list_synchronized_pools(layout)) {
-    const uint32_t mirror_count = std::ranges::count(select_pool_mirrors(layout, pool_id).mirrors, MirrorKind::kData, &Mirror::kind);
+    const uint32_t mirror_count =
+        std::ranges::count(select_pool_mirrors(layout, pool_id).mirrors, MirrorKind::kData, &Mirror::kind);
     const Geometry geometry = policy.geometry;
     ServersByGroup groups = list_group_servers(map, pool_id);
     // So many units may be anywhere in the pool without being displaced.
-    if (size_t{mirror_count} * (geometry.data_unit_count + geometry.parity_unit_count) > kMaxGroupedUnitCount) {
+    if (size_t{mirror_count} * (geometry.data_unit_count + geometry.parity_unit_count) >
+        kMaxGroupedUnitCount) {
       for (auto& [group_id, members] : std::exchange(groups, {})) groups[{}].merge(members);
     }
     // Two stripes may share failure domains, so the parity counts once.

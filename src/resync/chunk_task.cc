@@ -47,10 +47,12 @@ Task<> ChunkTask::replace_blobs() {
 
 StoreOptions ChunkTask::make_store_options() const {
   const ResyncPlan& plan = request_.plan;
-  // A rewritten copy can be a repair too, and so is the replacement of blobs on targets that are down. A separation is optional.
-  const bool is_repair = chunk_.flags.needs_repair || (!plan.destination && !request_.excluded_target_ids.empty());
+  // A rewritten copy can be a repair too, and so is the replacement of blobs on targets that are down. A
+  // separation is optional.
+  const bool is_repair =
+      chunk_.flags.needs_repair || (!plan.destination && !request_.excluded_target_ids.empty());
   const PoolFallback fallback = plan.requires_unused_domains ? PoolFallback::kNever
-                                : is_repair  ? PoolFallback::kAlways
+                                : is_repair                  ? PoolFallback::kAlways
                                                              : PoolFallback::kUnlessFull;
   return {.io_class = IoClass::kResync,
           .excluded_target_ids = request_.excluded_target_ids,

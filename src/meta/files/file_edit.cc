@@ -22,8 +22,8 @@ void record_duration(DurationHistogram& histogram, Duration duration) {
   ++histogram.counts[bucket];
 }
 
-// The waits ignore the section kLost, so the present flags decide, whatever a pass has found earlier. Each lost
-// chunk needs repair.
+// The waits ignore the section kLost, so the present flags decide, whatever a pass has found earlier. Each
+// lost chunk needs repair.
 bool can_park_as_lost(const FileLayout& layout) {
   const ChunkCounts& counts = layout.chunk_counts;
   return (counts.lost > 0 && counts.needing_repair == counts.lost) ||
@@ -97,7 +97,8 @@ std::optional<QueueEntry> FileEdit::make_queue_entry(const QueueUpdate& update) 
   const FileLayout& layout = inode_.contents.layout;
   const std::optional<QueueClass> queue_class = get_queue_class(layout);
   if (!queue_class) return std::nullopt;
-  QueueSection section = *queue_class == QueueClass::kExposed ? QueueSection::kExposed : QueueSection::kRedundant;
+  QueueSection section =
+      *queue_class == QueueClass::kExposed ? QueueSection::kExposed : QueueSection::kRedundant;
   if (update.parked_section && (update.parked_section != QueueSection::kLost || can_park_as_lost(layout)))
     section = *update.parked_section;
   if (!inode_.contents.queue_entry) {

@@ -168,7 +168,8 @@ Task<Status> RuleConverter::convert_file(InodeId inode_id, Generation generation
     RIDGE_CO_TRY(check_owner({rule.author}, inode));
     const FileLayout& layout = inode.contents.layout;
     RIDGE_CO_ASSIGN(const ConversionPlan plan,
-                    fixed_goal ? plan_conversion(layout, *fixed_goal, shard_.get_map()) : plan_rule_conversion(layout, *rule.actions.conversion, shard_.get_map()));
+                    fixed_goal ? plan_conversion(layout, *fixed_goal, shard_.get_map())
+                               : plan_rule_conversion(layout, *rule.actions.conversion, shard_.get_map()));
     if (plan.empty()) co_return {};
     MirrorChange step = plan.get_next_step();
     const bool is_removal = step.action == MirrorAction::kDelete;

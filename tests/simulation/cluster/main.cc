@@ -192,7 +192,8 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   parser.add_flag("--override", should_check_override, "Runs only the check of overridden shards");
   parser.add_flag("--placement", should_check_placement, "Runs only the check of pools and placement groups");
   parser.add_flag("--power-cut", should_check_power_cut, "Runs only the check of a power cut");
-  parser.add_flag("--protection", should_check_protection, "Runs only the checks of the waits for protection");
+  parser.add_flag("--protection", should_check_protection,
+                  "Runs only the checks of the waits for protection");
   parser.add_flag("--rebalancing", should_check_rebalancing,
                   "Runs only the check of rebalancing in an outage");
   parser.add_flag("--repair-order", should_check_repair_order, "Runs only the check of the order of repairs");

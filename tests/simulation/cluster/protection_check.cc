@@ -42,7 +42,8 @@ class ProtectionCheck : public FileCluster {
       server_names.push_back((co_await list_servers(file, index)).front());
     }
     const std::string lost_name = server_names.front();
-    const std::string drained_name = *std::ranges::find_if(server_names, [&](const std::string& name) { return name != lost_name; });
+    const std::string drained_name =
+        *std::ranges::find_if(server_names, [&](const std::string& name) { return name != lost_name; });
     // A lost file without a name does not fail the wait.
     CO_ASSERT_ASSIGN(const OpenFile handle, co_await client->open_file({}, file.name, O_RDONLY));
     co_await remove_file(file);
@@ -52,7 +53,8 @@ class ProtectionCheck : public FileCluster {
     co_await change_server(drained_name, ServerAction::kDrain);
     CO_ASSERT_EQ(co_await wait_for_repair(), WaitOutcome::kProtected) << "no convergence of a drain";
     const LayoutReport report = co_await describe_layout(file);
-    EXPECT_EQ(std::ranges::count(report.mirrors.front().server_names, drained_name), 0) << "unsafe answer of a drain";
+    EXPECT_EQ(std::ranges::count(report.mirrors.front().server_names, drained_name), 0)
+        << "unsafe answer of a drain";
   }
 
   // A task meets a read error in one unit, and reports it after the error has ended.
@@ -78,7 +80,8 @@ class ProtectionCheck : public FileCluster {
   // The file keeps its earlier contents until the close, and its writer keeps it stale.
   Task<> check_drain_beside_writer() {
     co_await start_servers(6);
-    const TestFile file = co_await put_protected_file("file", 100'000, draw_value({kTwoMirrors, kParityPolicy}));
+    const TestFile file =
+        co_await put_protected_file("file", 100'000, draw_value({kTwoMirrors, kParityPolicy}));
     const std::string server_name = (co_await list_servers(file, 0)).front();
     CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, file.name, O_WRONLY | O_TRUNC));
     set_disk_conditions({.latency = {10ms, 10ms}});
@@ -95,12 +98,16 @@ class ProtectionCheck : public FileCluster {
   // Resync folds the new mirrors of a conversion without the old ones, and the owner then keeps one of each.
   Task<> check_unfinished_conversion(uint32_t mirror_count) {
     co_await start_pools();
-    std::vector<TestFile> files = co_await put_files(12, 50'000, {.data_mirror_count = mirror_count, .pool_ids = {flash_}});
+    std::vector<TestFile> files =
+        co_await put_files(12, 50'000, {.data_mirror_count = mirror_count, .pool_ids = {flash_}});
     CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
     for (TestFile& file : files) co_await write_range(file, 50'000, 50'000);
     CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
     for (const TestFile& file : files) {
-      CO_ASSERT_OK(co_await admin->change_mirrors(file.id, {.count = mirror_count, .pool_id = kDefaultPool, .replaced_mirror_ids = {MirrorId{1}, MirrorId{2}}}));
+      CO_ASSERT_OK(
+          co_await admin->change_mirrors(file.id, {.count = mirror_count,
+                                                   .pool_id = kDefaultPool,
+                                                   .replaced_mirror_ids = {MirrorId{1}, MirrorId{2}}}));
       co_await expect_protection(file, 1);
       const uint32_t expected_count = co_await change_unfinished_conversion(file, mirror_count);
       co_await expect_protection(file, expected_count > 1 ? 1 : 0);
@@ -124,14 +131,16 @@ class ProtectionCheck : public FileCluster {
 
   // Each of four failure domains has a server of the default pool and one of the pool flash.
   Task<> start_pools() {
-    cluster.emplace(get_simulator(), SimulatedClusterOptions{.meta_count = 1,
-                                             .storage_count = 8,
-                                             .servers_per_domain = 2,
-                                             .thread_count = 1,
-                                             .shard_count = 1,
-                                             .meta = {.root = {.default_pool_name = "disk"}}});
+    cluster.emplace(get_simulator(),
+                    SimulatedClusterOptions{.meta_count = 1,
+                                            .storage_count = 8,
+                                            .servers_per_domain = 2,
+                                            .thread_count = 1,
+                                            .shard_count = 1,
+                                            .meta = {.root = {.default_pool_name = "disk"}}});
     for (uint32_t index = 0; index < 8; ++index)
-      cluster->get_storage_options(fmt::format("storage-{}", index)).pool_name = index % 2 == 0 ? "disk" : "flash";
+      cluster->get_storage_options(fmt::format("storage-{}", index)).pool_name =
+          index % 2 == 0 ? "disk" : "flash";
     CO_ASSERT_OK(co_await cluster->start());
     client = co_await reconnect_client();
   }
@@ -149,7 +158,8 @@ class ProtectionCheck : public FileCluster {
       case 0:
         co_return mirror_count;
       case 1:
-        EXPECT_OK(co_await admin->convert_mirrors(file.id, {.pool_ids = {flash_}}, {.should_keep_mirrors = true}));
+        EXPECT_OK(
+            co_await admin->convert_mirrors(file.id, {.pool_ids = {flash_}}, {.should_keep_mirrors = true}));
         co_return mirror_count;
       case 2:
         if (mirror_count == 1) break;
@@ -158,7 +168,8 @@ class ProtectionCheck : public FileCluster {
       default:
         break;
     }
-    EXPECT_OK(co_await admin->convert_mirrors(file.id, {.data_mirror_count = 2, .pool_ids = {flash_, kDefaultPool}}));
+    EXPECT_OK(co_await admin->convert_mirrors(file.id,
+                                              {.data_mirror_count = 2, .pool_ids = {flash_, kDefaultPool}}));
     EXPECT_EQ((co_await describe_layout(file)).fault_tolerance, 1U) << "unsafe answer of a conversion";
     co_return 2;
   }
@@ -187,7 +198,8 @@ class ProtectionCheck : public FileCluster {
 
   Task<> write_continuously(OpenFile& handle) {
     while (!is_stopping_) {
-      CO_ASSERT_OK(co_await handle.write(uint64_t{1000} * draw_integer(0, 20), Bytes::take_string(make_random_bytes(1000))));
+      CO_ASSERT_OK(co_await handle.write(uint64_t{1000} * draw_integer(0, 20),
+                                         Bytes::take_string(make_random_bytes(1000))));
       CO_ASSERT_OK(co_await handle.sync());
     }
   }
@@ -217,8 +229,8 @@ class ProtectionCheck : public FileCluster {
 Task<> check_protection(uint64_t seed) {
   get_hooks().has_injected_fault = true;
   ProtectionCheck check;
-  std::array cases = {check.check_rewritten_lost_file(), check.check_drain_of_lost_file(),
-                      check.check_late_read_error(),     check.check_drain_beside_writer(),
+  std::array cases = {check.check_rewritten_lost_file(),    check.check_drain_of_lost_file(),
+                      check.check_late_read_error(),        check.check_drain_beside_writer(),
                       check.check_unfinished_conversion(1), check.check_unfinished_conversion(2)};
   co_await cases[seed % cases.size()];
 }

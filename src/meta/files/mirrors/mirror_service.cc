@@ -301,7 +301,8 @@ Status MirrorService::split_file(Transaction& transaction, Inode& inode, MirrorI
   state_.shard.get_inodes().store(transaction, new_inode);
 
   state_.transfers.begin_transfer(transaction, inode.id, {new_inode.id, inode.contents.layout, mirror_id});
-  const Status status = delete_mirror_and_end_conversion(edit.get_editor(), inode.contents.layout, mirror_id, unconfirmed_mirror_ids);
+  const Status status = delete_mirror_and_end_conversion(edit.get_editor(), inode.contents.layout, mirror_id,
+                                                         unconfirmed_mirror_ids);
   RIDGE_ASSERT(status.has_value());
   edit.finish_and_store();
   new_inode = state_.find_file(transaction, new_inode.id).value();  // It has received the first chunks.

@@ -90,7 +90,8 @@ void HealthScanner::recheck_chunks(Transaction& transaction, std::span<const Chu
 Task<bool> HealthScanner::run_pass(PassKind kind, MapTracker::Pass pass) {
   std::string cursor = BackgroundTransaction(state_.leadership)->get(make_cursor_key(kind)).value_or("");
   bool is_complete = true;
-  const bool has_backlog = std::ranges::any_of(kRunnableSections, [&](QueueSection section) { return state_.queue.has_unread(section); });
+  const bool has_backlog = std::ranges::any_of(
+      kRunnableSections, [&](QueueSection section) { return state_.queue.has_unread(section); });
   do {
     co_await (kind == PassKind::kRoutine ? state_.shard.wait_for_scan_turn()
                                          : state_.leadership.yield_to_requests());

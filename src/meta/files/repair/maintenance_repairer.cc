@@ -26,14 +26,14 @@ std::vector<TargetId> list_targets_to_replace(const FileLayout& layout, const Ch
   };
   std::vector<TargetId> target_ids;
   visit_layers(chunk, [&](const Layer& layer) {
-      if (!has_blob(layer, is_stopped)) return;
-      const Chunk sources = isolate_layer(chunk, layer);
-      const ChunkHealth health = assess_chunk(layout, sources, map);
-      if (health.fault_tolerance > 0 || !health.lost_ranges.empty() || !health.unavailable_ranges.empty())
-        return;
-      visit_blobs(sources, [&](const BlobRef& blob) {
-        if (is_stopped(blob)) target_ids.push_back(blob.target_id);
-      });
+    if (!has_blob(layer, is_stopped)) return;
+    const Chunk sources = isolate_layer(chunk, layer);
+    const ChunkHealth health = assess_chunk(layout, sources, map);
+    if (health.fault_tolerance > 0 || !health.lost_ranges.empty() || !health.unavailable_ranges.empty())
+      return;
+    visit_blobs(sources, [&](const BlobRef& blob) {
+      if (is_stopped(blob)) target_ids.push_back(blob.target_id);
+    });
   });
   std::ranges::sort(target_ids);
   target_ids.erase(std::ranges::unique(target_ids).begin(), target_ids.end());

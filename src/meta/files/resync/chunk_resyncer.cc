@@ -122,8 +122,8 @@ Status check_destinations(FileState& state, Transaction& transaction, std::span<
   return state.late_blobs.check_new_blobs(blobs);
 }
 
-// A target that has reported a change since `request_map` may have the blob again. The reconciliation for that
-// change decides, and it may be over.
+// A target that has reported a change since `request_map` may have the blob again. The reconciliation for
+// that change decides, and it may be over.
 void discard_outdated_missing_blobs(ResyncResult& result, const Chunk& chunk, const ClusterMap& request_map,
                                     const ClusterMap& map) {
   if (result.missing_blob_ids.empty() || RIDGE_IS_BUG_PLANTED("late-result-marks-blob-missing")) return;
@@ -381,7 +381,8 @@ Task<ChunkOutcome> ChunkResyncer::resync_chunk(ChunkAssignment task, std::option
   co_return repair_outcome;
 }
 
-Task<ChunkOutcome> ChunkResyncer::run_attempts(const ChunkAssignment& task, std::optional<ChunkSnapshot> snapshot) {
+Task<ChunkOutcome> ChunkResyncer::run_attempts(const ChunkAssignment& task,
+                                               std::optional<ChunkSnapshot> snapshot) {
   if (is_whole_scope(task.scope) && has_unprotected_candidate(snapshot)) {
     co_await protect_candidate(task);
     snapshot = read_snapshot(task.inode_id, task.index);

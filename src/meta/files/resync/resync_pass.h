@@ -24,7 +24,7 @@ struct PassOptions {
 
 struct PassResult {
   std::optional<ChunkFailure> failure;  // The one whose section comes first.
-  ChunkIndex failed_index = 0;  // The chunk of `failure`.
+  ChunkIndex failed_index = 0;          // The chunk of `failure`.
   bool has_deferred_chunks = false;
   bool is_file_dequeued = false;
   std::optional<ChunkIndex> next_index;  // Set if the deadline or a pause ended the pass.

@@ -51,8 +51,8 @@ class ResyncQueue {
 
   // Returns the next file behind the section's cursor. The file may have left the section since.
   std::optional<InodeId> pop(Leadership& leadership, QueueSection section);
-  // Makes pop() return a file before the others of its section, the lowest `fault_tolerance` first. This order
-  // is bounded and only in memory. Without it, the file still has its position.
+  // Makes pop() return a file before the others of its section, the lowest `fault_tolerance` first. This
+  // order is bounded and only in memory. Without it, the file still has its position.
   void prioritize_file(InodeId inode_id, uint32_t fault_tolerance);
   bool has_unread(QueueSection section) const;
   // Makes the section's present entries unread. A parked section is only read after this call.
