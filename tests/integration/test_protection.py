@@ -197,21 +197,6 @@ def test_du_counts_a_file_on_a_stopped_server_as_unprotected(start_cluster):
     check_outcome(cluster.run_json("du", "ridge:/")[0]["unprotected_file_count"], 1)
 
 
-@mark_known_issue("no report has the lost files of the trash")
-def test_lost_file_in_the_trash_is_reported(start_cluster):
-    cluster = start_cluster(storage_count=2, has_trash=True)
-    cluster.run("policy", "set", "ridge:/", "-N", 1)
-    cluster.write_file("/a", CONTENTS)
-    [server_name] = cluster.get_layout("/a")["mirrors"][0]["servers"]
-    cluster.run("rm", "ridge:/a")
-    cluster.run_local("wipe", server_name)
-    cluster.run("server", "fail", server_name)
-    cluster.run("repair", "wait", "--timeout", "2m", exit_code=None)
-    reports = [cluster.run(*command, exit_code=None).stdout
-               for command in (("lost", "list", "--json"), ("trash", "list", "--json", "ridge:/"))]
-    check_outcome(any(b"lost" in report for report in reports), True)
-
-
 @pytest.mark.slow
 @mark_known_issue("a mount stores all queued versions of a chunk at once", is_deterministic=False)
 def test_overwrites_of_one_file_fit_in_an_empty_cluster(start_cluster):

@@ -37,7 +37,7 @@ add_test(NAME simulation_lifecycle COMMAND ${simulate} --jobs 1 --seed-count 10 
 add_test(NAME simulation_override COMMAND ${simulate} --jobs 1 --seed-count 100 --override)
 add_test(NAME simulation_placement COMMAND ${simulate} --jobs 1 --seed-count 20 --placement)
 add_test(NAME simulation_power_cut COMMAND ${simulate} --jobs 1 --seed-count 60 --power-cut)
-add_test(NAME simulation_protection COMMAND ${simulate} --jobs 1 --seed-count 24 --protection)
+add_test(NAME simulation_protection COMMAND ${simulate} --jobs 1 --seed-count 28 --protection)
 add_test(NAME simulation_rebalancing COMMAND ${simulate} --jobs 1 --seed-count 20 --rebalancing)
 add_test(NAME simulation_repair_order COMMAND ${simulate} --jobs 1 --seed-count 10 --repair-order)
 add_test(NAME simulation_rotating COMMAND ${simulate} --jobs 1 --seed-count 6 --rotating)

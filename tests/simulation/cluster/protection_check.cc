@@ -117,15 +117,37 @@ class ProtectionCheck : public FileCluster {
     }
   }
 
+  // Six units share four failure domains. The files have too few hidden bytes for a fold, until the targets
+  // fill up.
+  Task<> check_fold_for_space() {
+    co_await start_servers(4, 16 * kMiB);
+    std::vector<TestFile> files = co_await put_files(24, 100'000, {2, {2, 1}, SyncMode::kImmediate});
+    for (TestFile& file : files) co_await write_range(file, 0, 20'000);
+    CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+    std::vector<uint32_t> tolerances;
+    for (const TestFile& file : files) tolerances.push_back((co_await describe_layout(file)).fault_tolerance);
+    const uint64_t written_bytes = (co_await get_counters()).statistics.written_bytes;
+    const Bytes contents = Bytes::take_string(std::string(200'000, 'x'));
+    for (int index = 0;
+         co_await client->put_file({}, fmt::format("filler-{}", index), contents, {.policy = kOneMirror});
+         ++index)
+      co_await sleep_for(50ms);
+    co_await sleep_for(1min);
+    EXPECT_GT((co_await get_counters()).statistics.written_bytes, written_bytes) << "no file was folded";
+    for (size_t index = 0; index < files.size(); ++index)
+      EXPECT_GE((co_await describe_layout(files[index])).fault_tolerance, tolerances[index])
+          << "fault tolerance lowered";
+  }
+
  private:
-  Task<> start_servers(uint32_t storage_count) {
+  Task<> start_servers(uint32_t storage_count, uint64_t capacity_bytes = kGiB) {
     write_shape.resync_buffer_bytes = 0;
     co_await start_cluster({.meta_count = 1,
                             .storage_count = storage_count,
                             .thread_count = 1,
                             .shard_count = 1,
                             .meta = {.root = {.failure_delay = 10min}, .files = {.rebalance_interval = 0s}},
-                            .target = {.capacity_bytes = kGiB, .cache_bytes = 0},
+                            .target = {.capacity_bytes = capacity_bytes, .cache_bytes = 0},
                             .has_trash = get_hooks().has_default_trash});
   }
 
@@ -231,7 +253,8 @@ Task<> check_protection(uint64_t seed) {
   ProtectionCheck check;
   std::array cases = {check.check_rewritten_lost_file(),    check.check_drain_of_lost_file(),
                       check.check_late_read_error(),        check.check_drain_beside_writer(),
-                      check.check_unfinished_conversion(1), check.check_unfinished_conversion(2)};
+                      check.check_unfinished_conversion(1), check.check_unfinished_conversion(2),
+                      check.check_fold_for_space()};
   co_await cases[seed % cases.size()];
 }
 

@@ -8,6 +8,8 @@
 #include "layout/copy_plan.h"
 #include "layout/domain_assignment.h"
 #include "layout/health.h"
+#include "layout/merge_rule.h"
+#include "layout/overlap.h"
 #include "meta/files/file_edit.h"
 
 namespace ridge {
@@ -135,10 +137,18 @@ void discard_outdated_missing_blobs(ResyncResult& result, const Chunk& chunk, co
 }
 
 // False for necessary work that has no placement with the chunk's fault tolerance, and while writers wait.
-bool must_keep_fault_tolerance(const ResyncChunkRequest& request, const ResyncScope& scope,
-                               const ClusterMap& map) {
-  if (scope.should_fold) return false;
-  if (request.plan.destination) return true;
+bool must_keep_fault_tolerance(const FileLayout& layout, const ResyncChunkRequest& request,
+                               const ResyncScope& scope, const ClusterMap& map) {
+  // A result without new bytes has no request.
+  if (scope.should_fold || request.plan.empty() || RIDGE_IS_BUG_PLANTED("resync-ignores-fault-tolerance"))
+    return false;
+  // The targets may have filled up since the plan, so that no assignment is left.
+  const Chunk& chunk = request.chunk;
+  const bool is_optional_merge = request.plan.replaced_blob_ids.empty() && !chunk.flags.needs_repair &&
+                                 scope.evacuated_target_ids.empty() && !is_chunk_stale(layout, chunk) &&
+                                 !is_merge_urgent(get_current_copy(chunk)) &&
+                                 !violates_placement_rule(layout, chunk, map);
+  if (request.plan.destination || is_optional_merge) return true;
   const std::optional<DomainAssignment> assignment =
       assign_domains(request.chunk, request.plan, map, request.mirror_pools, request.excluded_target_ids);
   return assignment && assignment->keeps_fault_tolerance;
@@ -257,7 +267,7 @@ ChunkResyncer::Attempt ChunkResyncer::commit_result(const ChunkAssignment& task,
   const std::vector<BlobId> missing_blob_ids = reply.result.missing_blob_ids;
   const Result<bool> is_accepted = edit.get_editor().apply_resync(
       snapshot, task.scope, std::move(reply.result),
-      [&] { return must_keep_fault_tolerance(request, task.scope, state_.shard.get_map()); });
+      [&] { return must_keep_fault_tolerance(snapshot, request, task.scope, state_.shard.get_map()); });
   if (!is_accepted) {
     attempt.failure = make_retry(is_accepted.error());
     if (!missing_blob_ids.empty()) edit.get_editor().recheck_chunk(task.index, missing_blob_ids);
