@@ -7,7 +7,7 @@ import pytest
 from file_trees import MIB, make_bytes, write_files
 from harness import manage_cluster, wait_until
 from known_issues import check_outcome, mark_known_issue
-from test_maintenance import has_redundancy, list_layouts, write_tree
+from test_maintenance import has_redundancy, list_layouts, list_names, write_tree
 
 CONTENTS = make_bytes(300_000, "protection")
 
@@ -141,7 +141,7 @@ def test_maintenance_rebuilds_the_contents_before_o_trunc(start_cluster):
 @pytest.mark.slow
 def test_accepted_writes_fit_in_a_second_pool_on_the_same_hosts(start_pools, tmp_path):
     cluster = start_pools(3, 3, "--domains", 3, "--capacity", "32M")
-    cluster.run_local("kill", *(row["name"] for row in cluster.run_json("server", "list", "--domain", "rack-0")))
+    cluster.run_local("kill", *list_names(cluster, "server", "list", "--domain", "rack-0"))
     cluster.run_local("up", "--capacity", "512M")
     cluster.run("policy", "set", "ridge:/", "-N", 2, "--pool", "flash,disk")
     cluster.run("resync", "pause")
