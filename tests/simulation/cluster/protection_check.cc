@@ -122,9 +122,10 @@ class ProtectionCheck : public FileCluster {
   Task<> check_fold_for_space() {
     co_await start_servers(4, 16 * kMiB);
     std::vector<TestFile> files = co_await put_files(24, 100'000, {2, {2, 1}, SyncMode::kImmediate});
-    for (TestFile& file : files) co_await write_range(file, 0, 20'000);
+    for (TestFile& file : files) co_await truncate_file(file, 80'000);
     CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
     std::vector<uint32_t> tolerances;
+    tolerances.reserve(files.size());
     for (const TestFile& file : files) tolerances.push_back((co_await describe_layout(file)).fault_tolerance);
     const uint64_t written_bytes = (co_await get_counters()).statistics.written_bytes;
     const Bytes contents = Bytes::take_string(std::string(200'000, 'x'));
