@@ -128,7 +128,7 @@ class LayoutEditor {
   void recheck_chunk(ChunkIndex index, std::span<const BlobId> missing_blob_ids = {},
                      std::span<const BlobId> present_blob_ids = {});
 
-  // Mirrors. Refusals are kRefused, and say why and what to do.
+  // Mirrors. Refusals are kRefused, and say why and what to do. Any value of nosync ends a conversion.
 
   // Adds `count` data mirrors, each with parity if `geometry` has any. The mirrors `replaced_ids` get the
   // new ones as Mirror::replacement_id, in turn.

@@ -30,7 +30,7 @@ struct Mirror {
   MirrorId source_mirror_id{};       // Parity only.
   Geometry geometry;                 // Parity only.
   PoolId pool_id{};                  // Data only: parity is in the pool of its source.
-  // Data only: the mirror that a conversion has added, and after whose resync it deletes this one.
+  // The mirror after whose resync a conversion deletes this one. Read it with find_replacement().
   MirrorId replacement_id{};
 
   bool operator==(const Mirror&) const = default;

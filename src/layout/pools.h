@@ -47,7 +47,7 @@ absl::InlinedVector<PoolId, 2> list_synchronized_pools(const FileLayout& layout)
 // Returns a layout that has only the mirrors in the pool, to calculate their space and failure domains.
 FileLayout select_pool_mirrors(const FileLayout& layout, PoolId pool_id);
 
-// Returns kRefused if the pool is unknown, or has too few failure domains for its mirrors of `layout`.
+// Returns kRefused if the pool is unknown, or if it or the cluster has too few failure domains for `layout`.
 Status check_pool_placement(const FileLayout& layout, PoolId pool_id, const ClusterMap& map);
 // validate_policy() for the cluster, and check_pool_placement() for each pool of `policy`.
 Status check_policy_placement(const Policy& policy, const ClusterMap& map);
