@@ -368,6 +368,8 @@ Task<Status> FileWriter::sync(const Caller& caller, bool is_reported, SyncCall c
   const Status invalidation = co_await wait_for_invalidation();
   if (caller.initial_failure_count != failure_count_)
     co_return is_reported ? report_failure(caller) : last_failure_;
+  if (call.kind == SyncKind::kSync && unreported_.later_caller_ids.erase(caller.id) > 0)
+    co_return last_failure_;
   RIDGE_CO_TRY(invalidation);
   co_return co_await confirm_commits(caller, call);
 }

@@ -148,6 +148,9 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
     absl::btree_set<uint64_t> writer_ids;  // Each of these callers must report it.
     // One of these callers must report it. Empty unless it discarded stores.
     absl::btree_set<uint64_t> store_reporter_ids;
+    absl::btree_set<uint64_t>
+        later_caller_ids;              // They were added since. The next SyncKind::kSync of each fails.
+    bool has_unfenced_stores = false;  // Some stores failed for another reason than a lost lock.
     FailedSave store_flag = FailedSave::kNone;   // For the case that none does.
     FailedSave queued_flag = FailedSave::kNone;  // The highest that needs no further request.
   };

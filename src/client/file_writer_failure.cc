@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/format_version.h"
 #include "base/simulation_hooks.h"
 #include "client/file_writer.h"
 #include "client/file_writer_change.h"
@@ -30,6 +31,7 @@ RangeList FileWriter::Change::get_file_ranges() const {
 FileWriter::Caller FileWriter::add_caller(Credentials credentials, bool is_read_write) {
   caller_ids_.insert(++last_caller_id_);
   if (is_read_write) read_write_caller_ids_.insert(last_caller_id_);
+  if (unreported_.is_pending()) unreported_.later_caller_ids.insert(last_caller_id_);
   // A process that joins the users of a shared mapping relies on their stores.
   if (is_read_write && !discarded_store_ranges_.empty()) uninformed_caller_ids_.insert(last_caller_id_);
   return {std::move(credentials), last_caller_id_, failure_count_};
@@ -37,6 +39,7 @@ FileWriter::Caller FileWriter::add_caller(Credentials credentials, bool is_read_
 
 void FileWriter::remove_caller(const Caller& caller) {
   unsynced_ranges_.erase(caller.id);
+  unreported_.later_caller_ids.erase(caller.id);
   caller_ids_.erase(caller.id);
   read_write_caller_ids_.erase(caller.id);
   if (read_write_caller_ids_.empty()) {
@@ -125,6 +128,7 @@ void FileWriter::record_discarded_change(const Change& change) {
         last_failure_.code == ErrorCode::kIo &&
         attributes_.data_generation > std::max(initial_generation_, written_generation_) &&
         !RIDGE_IS_BUG_PLANTED("flag-ignores-next-lock-owner");
+    unreported_.has_unfenced_stores |= last_failure_.code != ErrorCode::kIo;
     unreported_.store_flag =
         std::max(unreported_.store_flag, has_later_owner ? FailedSave::kWrites : FailedSave::kMappedStores);
     unreported_.store_reporter_ids = uninformed_caller_ids_ = read_write_caller_ids_;
@@ -229,6 +233,9 @@ void FileWriter::queue_flag(FailedSave failed_save) {
   if (!context_.unreported_failure) context_.unreported_failure = error;
   FlagFailedSaveRequest request{make_header(unreported_.credentials), inode_id_, failed_save,
                                 unreported_.generation};
+  request.has_lost_lock =
+      !unreported_.has_unfenced_stores &&
+      is_feature_enabled(Feature::kFormatVersion6, context_.connection->get_map()->format_version);
   enqueue_operation(std::bind_front(&FileWriter::send_flag, this, std::move(request)));
 }
 

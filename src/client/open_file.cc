@@ -293,7 +293,7 @@ Task<Status> OpenFile::close() {
   RIDGE_CO_TRY(handle_->require_access(0));
   handle_->end_truncation();
   Status status;
-  if (is_writable()) status = co_await sync();
+  if (is_writable()) status = co_await sync({SyncKind::kClose});
   handle_->is_closed = true;
   co_return status;
 }

@@ -19,6 +19,9 @@ struct FlagFailedSaveRequest {
   // A generation that was read after the failure. The request has no effect on contents that were replaced
   // since.
   std::optional<Generation> generation;
+  // Since version 6. The stores were refused after the loss of a lock, so a save after `generation` lowers
+  // the flag to FailedSave::kWrites.
+  bool has_lost_lock = false;
 };
 
 struct DismissFailedSaveReply {

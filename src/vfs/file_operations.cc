@@ -552,6 +552,8 @@ void Dispatcher::start_copy(const KernelRequest& request, uint64_t source_id, ui
 }
 
 void Dispatcher::start_fsync(const KernelRequest& request, uint64_t handle_id) {
+  // That of libaio runs on a kernel thread, which has no id in a container.
+  if (request.thread_id == 0) return start_unchecked_request(request, handle_fsync, handle_id);
   start_request(request, LimitClass::kExempt, handle_fsync, handle_id);
 }
 

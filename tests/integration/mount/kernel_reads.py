@@ -16,6 +16,14 @@ IOCB_CMD_PWRITE = 1
 IORING_OP_READ = 22
 # Larger than liburing's `struct io_uring`.
 RING_SIZE = 1024
+# Statements of a script that has `descriptor`.
+SUBMIT_LIBAIO_FSYNC = """
+import ctypes, struct
+libaio, context, one = ctypes.CDLL("libaio.so.1"), ctypes.c_void_p(), ctypes.c_long(1)
+assert libaio.io_setup(1, ctypes.byref(context)) == 0
+request = struct.pack("=16xH2xI40x", 2, descriptor)
+assert libaio.io_submit(context, one, ctypes.byref(ctypes.c_char_p(request))) == 1
+"""
 
 libaio = ctypes.CDLL("libaio.so.1")
 liburing = ctypes.CDLL("liburing.so.2")

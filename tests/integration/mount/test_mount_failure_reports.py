@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 from harness import COMMAND_TIMEOUT_S, Cluster, make_command, wait_until
+from kernel_reads import SUBMIT_LIBAIO_FSYNC
+from known_issues import check_outcome, mark_known_issue
 from mount_support import (PYTHON, expect_error, is_mounted, mount_in_foreground, requires_root, run_program,
                            start_python, wait_for_blocked_request)
 
@@ -235,6 +237,48 @@ def test_failure_is_flagged_if_the_process_is_killed_in_fsync(cluster: Cluster) 
         wait_until(lambda: Path(f"/proc/{writer.pid}/cmdline").read_bytes() == b"", "the writer exits")
         cluster.run_local("resume", "storage-0", "storage-1")
     wait_for_flag(cluster)
+
+
+def test_fsync_of_a_later_descriptor_returns_an_unreported_failure_once(cluster: Cluster) -> None:
+    run_writer(cluster.mount(), """
+wait_for_failure()
+later_descriptor = os.open(sys.argv[1], os.O_RDWR)
+expect_failure(os.fsync, later_descriptor)
+os.fsync(later_descriptor)
+expect_failure(os.fsync, descriptor)
+os.fsync(os.open(sys.argv[1], os.O_RDWR))
+""")
+
+
+@mark_known_issue("a failed save fails the later writes of all descriptors that were open")
+def test_idle_descriptor_can_write_after_the_failed_save_of_another(cluster: Cluster) -> None:
+    path = cluster.mount() / "limited/file"
+    source = """
+import errno, os, sys
+idle_descriptor, descriptor = (os.open(sys.argv[1], os.O_RDWR) for _ in range(2))
+os.pwrite(descriptor, b"n" * 500_000, 4096)
+for function, *arguments in ((os.fsync, descriptor), (os.write, idle_descriptor, b"n")):
+    try:
+        print(function(*arguments))
+    except OSError as error:
+        print(errno.errorcode[error.errno])
+"""
+    check_outcome(run_program(PYTHON, "-c", source, path).split(), [b"EDQUOT", b"1"])
+
+
+@mark_known_issue("the reply to an asynchronous fsync counts as a report, although its process is killed")
+def test_failure_is_flagged_if_the_process_is_killed_in_a_libaio_fsync(cluster: Cluster,
+                                                                       mount_point: Path) -> None:
+    mount_process = mount_in_foreground(cluster, mount_point)
+    cluster.run_local("pause", "storage-0", "storage-1")
+    source = SCRIPT_PREFIX + SUBMIT_LIBAIO_FSYNC + "print('submitted'); input()"
+    with start_python(source, mount_point / "limited/file") as writer:
+        assert writer.stdout.readline() == "submitted\n"
+        time.sleep(0.5)  # The kernel sends the request.
+        writer.kill()
+        cluster.run_local("resume", "storage-0", "storage-1")
+    assert unmount_and_read(cluster, mount_point, mount_process) == OLD_CONTENTS
+    check_outcome(cluster.get_layout("/limited/file").get("failed_save"), "writes")
 
 
 def test_immediate_save_succeeds_beside_lost_bytes(start_cluster: Callable[..., Cluster]) -> None:

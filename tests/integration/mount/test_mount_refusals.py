@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import COMMAND_TIMEOUT_S, IS_SANITIZED, STRACE, make_command, wait_until
+from kernel_reads import SUBMIT_LIBAIO_FSYNC
 from mount_support import (KERNEL_VERSION, PYTHON, check_libc_result, expect_error, is_mounted, libc,
                            requires_root, run_program)
 
@@ -89,6 +90,20 @@ socket.send_fds(socket.socket(fileno=0), [b"x"], [descriptor])
                 call()
         os.close(descriptor)
         assert run_program("flock", "--timeout", 20, "file", "cat", "file", cwd=directories[0]) == b"saved"
+
+
+def test_libaio_fsync_in_the_pid_namespace_is_served(shared_cluster, directories, mount_point):
+    source = f"""
+import os, sys
+descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+{SUBMIT_LIBAIO_FSYNC}
+event = (ctypes.c_int64 * 4)()
+assert libaio.io_getevents(context, one, one, event, None) == 1
+print(event[2])
+"""
+    path = mount_point / directories[0].name / "file"
+    with mount_in_container(shared_cluster, mount_point) as (_, prefix):
+        assert run_program(*prefix, PYTHON, "-c", source, path) == b"0\n"
 
 
 def test_container_below_the_mount_is_served(directories):

@@ -141,6 +141,21 @@ SIMULATION_TEST_F(LockFencing, NextMountCarriesTheFenceAfterTheShardsHaveForgott
   EXPECT_ERROR(co_await other_client->put_file(root_user, in_root("c"), to_chain("late")), ErrorCode::kIo);
 }
 
+SIMULATION_TEST_F(LockFencing, RefusedStoresLeaveALaterSaveOfTheNextHolderReadable) {
+  CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
+  CO_ASSERT_OK(co_await lose_locks(file));
+  CO_ASSERT_OK(co_await file.write(0, to_chain("refused"), WriteSource::kMapping));
+  co_await file.flush();
+  CO_ASSERT_ASSIGN(OpenFile next_file, co_await other_client->open_file(root_user, in_root("a"), O_RDWR));
+  CO_ASSERT_OK(co_await next_file.write(0, to_chain("written")));
+  CO_ASSERT_OK(co_await next_file.close());
+  file.stop_reporting();
+  co_await file.flush();
+  CO_ASSERT_ASSIGN(const GetLayoutReply reply, co_await get_layout(file.get_inode_id()));
+  EXPECT_EQ(reply.layout->failed_save, FailedSave::kWrites);
+  EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("a")), "written"));
+}
+
 SIMULATION_TEST_F(LockFencing, OutlastsTheReleaseOfOneOfTwoRanges) {
   CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
   CO_ASSERT_OK(co_await set_lock(file, kSecondByteLock));

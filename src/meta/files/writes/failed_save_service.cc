@@ -73,7 +73,11 @@ Task<Result<EmptyReply>> FailedSaveService::flag_file(const Identity& identity,
       return EmptyReply();
     }
     RIDGE_TRY(check_has_all_chunks(layout));
-    if (request.failed_save > layout.failed_save) store_flag(context.transaction, inode, request.failed_save);
+    const bool has_later_owner =
+        request.has_lost_lock && request.generation && *request.generation < layout.data_generation;
+    const FailedSave flag =
+        has_later_owner ? std::min(request.failed_save, FailedSave::kWrites) : request.failed_save;
+    if (flag > layout.failed_save) store_flag(context.transaction, inode, flag);
     return EmptyReply();
   };
   co_return co_await state_.shard.run_mutation<EmptyReply>(identity, request.header, request.inode_id,
