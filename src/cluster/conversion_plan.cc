@@ -4,7 +4,10 @@
 #include <span>
 #include <utility>
 
+#include "base/simulation_hooks.h"
+#include "layout/editor.h"
 #include "layout/pools.h"
+#include "layout/replacements.h"
 
 namespace ridge {
 namespace {
@@ -24,10 +27,6 @@ MirrorChange make_removal(MirrorId mirror_id) {
 }
 
 bool is_converted(const Mirror& mirror) { return mirror.kind == MirrorKind::kData && !mirror.is_nosync; }
-
-bool is_being_replaced(const FileLayout& layout, const Mirror& mirror) {
-  return find_mirror(layout, mirror.replacement_id) != nullptr;
-}
 
 Geometry get_synchronized_geometry(const FileLayout& layout, MirrorId mirror_id) {
   const Mirror* parity = find_parity_mirror(layout, mirror_id);
@@ -68,7 +67,6 @@ bool can_place_additions(FileLayout layout, std::span<const MirrorChange> additi
     apply_addition(layout, addition);
     if (std::cmp_greater(std::ranges::count(layout.mirrors, MirrorKind::kData, &Mirror::kind),
                          kMaxDataMirrorCount) ||
-        get_required_domain_count(layout) > count_usable_domains(map) ||
         !check_pool_placement(layout, get_mirror_pool(layout, layout.mirrors.back()), map))
       return false;
   }
@@ -94,7 +92,7 @@ void assign_replaced_mirrors(const FileLayout& layout, ConversionPlan& plan) {
   if (plan.additions.empty()) return;
   for (const MirrorChange& removal : plan.removals) {
     const Mirror& mirror = *find_mirror(layout, removal.mirror_id);
-    if (mirror.kind != MirrorKind::kData || is_being_replaced(layout, mirror)) continue;
+    if (mirror.kind != MirrorKind::kData || find_replacement(layout, mirror) != nullptr) continue;
     const auto get_rank = [&](const MirrorChange& addition) {
       return std::pair(addition.replaced_mirror_ids.size() >= addition.count,
                        addition.geometry != get_synchronized_geometry(layout, mirror.id));
@@ -153,6 +151,10 @@ Result<ConversionPlan> list_changes(const FileLayout& layout, const ConversionGo
                                 .geometry = *candidate.new_geometry});
     }
   }
+  // A mirror that loses its parity may need the failure domain of a surplus one.
+  std::ranges::stable_partition(plan.removals, [&](const MirrorChange& removal) {
+    return find_mirror(layout, removal.mirror_id)->kind == MirrorKind::kData;
+  });
   while (!missing_mirrors.empty()) {
     const ConversionGoal::DataMirror first = missing_mirrors.front();
     const size_t count = std::erase_if(missing_mirrors, [&](const auto& mirror) {
@@ -167,6 +169,37 @@ Result<ConversionPlan> list_changes(const FileLayout& layout, const ConversionGo
   if (goal.sync_mode && layout.sync_mode != *goal.sync_mode)
     plan.additions.push_back({.action = MirrorAction::kSetSyncMode, .sync_mode = *goal.sync_mode});
   return plan;
+}
+
+// Returns the refusal that the shard would give a removal of `plan` for a lack of failure domains.
+Status check_removal_placement(FileLayout layout, const ConversionPlan& plan, const ClusterMap& map) {
+  for (const MirrorChange& addition : plan.additions) apply_addition(layout, addition);
+  for (const MirrorChange& removal : plan.removals) {
+    if (const Mirror& mirror = *find_mirror(layout, removal.mirror_id); mirror.kind == MirrorKind::kParity)
+      RIDGE_TRY(check_placement_without_parity(layout, mirror, map));
+    remove_mirror(layout, removal.mirror_id);
+  }
+  return {};
+}
+
+// A goal that only undoes an unfinished conversion needs no such step: it ends with the last replacement.
+std::optional<MirrorChange> make_reset_step(const FileLayout& layout, const ConversionPlan& plan) {
+  const auto is_removed = [&](const Mirror& mirror) {
+    return std::ranges::count(plan.removals, mirror.id, &MirrorChange::mirror_id) > 0;
+  };
+  MirrorId kept_mirror_id{};
+  size_t undone_count = 0;
+  for (const Mirror& mirror : layout.mirrors) {
+    const Mirror* replacement = find_replacement(layout, mirror);
+    if (replacement == nullptr || !is_converted(mirror) || is_removed(mirror)) continue;
+    kept_mirror_id = mirror.id;
+    undone_count += is_removed(*replacement);
+  }
+  if (kept_mirror_id == MirrorId{} || undone_count == plan.goal.mirrors.size() ||
+      RIDGE_IS_BUG_PLANTED("replacement-outlives-conversion"))
+    return std::nullopt;
+  return MirrorChange{
+      .action = MirrorAction::kSetFlags, .mirror_id = kept_mirror_id, .flags = {.is_nosync = false}};
 }
 
 // Prefers an addition. Returns nothing if none can be placed and no removal is safe.
@@ -218,8 +251,8 @@ Result<std::vector<ConversionGoal::DataMirror>> assign_pools(FileLayout layout, 
 
 Result<ConversionGoal> make_conversion_goal(FileLayout layout, Policy policy,
                                             const ConversionOptions& options, const ClusterMap& map) {
-  for (const Mirror& mirror : std::vector(layout.mirrors)) {
-    if (is_converted(mirror) && is_being_replaced(layout, mirror))
+  for (const FileLayout old_layout = layout; const Mirror& mirror : old_layout.mirrors) {
+    if (is_converted(mirror) && find_replacement(old_layout, mirror) != nullptr)
       remove_mirror(layout, mirror.replacement_id);
   }
   ConversionGoal goal{.initial_parity_counts = list_parity_counts(layout)};
@@ -249,11 +282,14 @@ Result<ConversionGoal> make_conversion_goal(FileLayout layout, Policy policy,
 Result<ConversionPlan> plan_conversion(const FileLayout& layout, const ConversionGoal& goal,
                                        const ClusterMap& map) {
   RIDGE_ASSIGN(ConversionPlan plan, list_changes(layout, goal));
+  plan.goal = goal;
+  plan.reset_step = make_reset_step(layout, plan);
   // All steps are simulated, so that a conversion that cannot finish deletes nothing. Each one adds a missing
   // mirror or removes a surplus one, so the loop ends.
   FileLayout future_layout = layout;
   std::optional<MirrorChange> first_step;
-  for (ConversionPlan rest = plan; !can_place_additions(future_layout, rest.additions, map);) {
+  ConversionPlan rest = plan;
+  while (!can_place_additions(future_layout, rest.additions, map)) {
     const std::optional<MirrorChange> step = choose_incremental_step(future_layout, rest, goal, map);
     if (!step) return plan;  // The shard refuses an addition, and names the cause.
     if (!first_step) first_step = step;
@@ -263,6 +299,7 @@ Result<ConversionPlan> plan_conversion(const FileLayout& layout, const Conversio
       apply_addition(future_layout, *step);
     RIDGE_ASSIGN(rest, list_changes(future_layout, goal));
   }
+  RIDGE_TRY(check_removal_placement(std::move(future_layout), rest, map));
   plan.incremental_step = first_step;
   return plan;
 }
