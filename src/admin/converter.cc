@@ -1,6 +1,7 @@
 #include "admin/converter.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/target_states.h"
 
@@ -15,7 +16,8 @@ constexpr int kMaxConversionStepCount = 4 * kMaxDataMirrorCount;
 
 // False for the errors of a shard that does not answer, or of a file that is gone.
 bool should_roll_back(ErrorCode code) {
-  return code == ErrorCode::kRefused || code == ErrorCode::kNoSpace || code == ErrorCode::kDataUnavailable;
+  return code == ErrorCode::kRefused || code == ErrorCode::kNoSpace || code == ErrorCode::kQuotaExceeded ||
+         code == ErrorCode::kDataUnavailable;
 }
 
 class Converter {
@@ -36,12 +38,14 @@ class Converter {
   struct Rollback {
     SyncMode initial_sync_mode = SyncMode::kDelayed;
     bool has_changed_sync_mode = false;
-    size_t added_mirror_count = 0;
-    MirrorSet mirrors;  // After the additions, which are its last ids.
+    // Each entry has a mirror, and then the parity that was added with it, which its deletion removes too.
+    std::vector<std::vector<MirrorId>> added_mirror_ids;
+    MirrorSet mirrors;  // After the additions.
   };
 
   Task<Result<bool>> run_steps(Policy policy, ConversionOptions options) {
     ConversionGoal goal;
+    bool is_reset = false;
     // Each step is planned from the present mirrors, and the shard refuses it if they have changed since.
     for (int step_count = 0; step_count < kMaxConversionStepCount; ++step_count) {
       RIDGE_CO_ASSIGN(const FileLayout layout, co_await fetcher_.fetch_layout(inode_id_));
@@ -52,7 +56,9 @@ class Converter {
         RIDGE_CO_ASSIGN(goal, make_conversion_goal(layout, policy, options, *map));
       }
       RIDGE_CO_ASSIGN(ConversionPlan plan, plan_conversion(layout, goal, *map));
-      const size_t change_count = plan.additions.size() + plan.removals.size();
+      // A shard of release 0.5.0 accepts the step, and changes nothing.
+      if (is_reset) plan.reset_step.reset();
+      const size_t change_count = plan.get_step_count();
       if (change_count == 0) {
         if (step_count > 0) RIDGE_CO_TRY(co_await admin_.resync_mirrors(inode_id_));
         co_return step_count > 0;
@@ -72,6 +78,7 @@ class Converter {
       const Status status = co_await step;
       if (status.has_error_code(ErrorCode::kConflict)) continue;
       RIDGE_CO_TRY(status);
+      is_reset = is_reset || plan.reset_step.has_value();
       if (is_removal) rollback_.reset();
       if (!is_removal || change_count > 1) continue;
       // The domains of the removed mirrors are now free for colocated blobs.
@@ -105,12 +112,11 @@ class Converter {
     for (const MirrorChange& removal : plan.removals) {
       if (const Status status = check_retained_redundancy(layout, removal.mirror_id); !status)
         co_return Error{ErrorCode::kRefused, status.error().message};
-      if (const Mirror& mirror = *find_mirror(layout, removal.mirror_id); mirror.kind == MirrorKind::kParity)
-        RIDGE_CO_TRY(check_placement_without_parity(layout, mirror, *fetcher_.get_connection().get_map()));
       remove_mirror(layout, removal.mirror_id);
     }
     // After an addition, the verdict would depend on where resync puts the new blobs.
-    if (plan.additions.empty() && has_down_target(*fetcher_.get_connection().get_map())) {
+    if (plan.additions.empty() && !plan.removals.empty() &&
+        has_down_target(*fetcher_.get_connection().get_map())) {
       plan.removals.front().is_dry_run = true;
       const auto reply = co_await admin_.change_mirrors(inode_id_, plan.removals.front());
       // The conversion would first resync a stale mirror.
@@ -126,7 +132,12 @@ class Converter {
                    .mirrors = get_mirror_set(reply.previous_layout)};
     }
     rollback_->has_changed_sync_mode |= addition.action == MirrorAction::kSetSyncMode;
-    rollback_->added_mirror_count += reply.added_mirror_ids.size();
+    const std::vector<MirrorId>& ids = reply.added_mirror_ids;
+    const size_t count = addition.action == MirrorAction::kAddDataMirrors ? addition.count : ids.size();
+    for (size_t index = 0; index < count; ++index) {
+      std::vector<MirrorId>& entry = rollback_->added_mirror_ids.emplace_back(1, ids.at(index));
+      if (count + index < ids.size()) entry.push_back(ids[count + index]);
+    }
     std::ranges::copy(reply.added_mirror_ids, std::back_inserter(rollback_->mirrors.mirror_ids));
     co_return {};
   }
@@ -172,14 +183,14 @@ class Converter {
                                                                     .expected_mirrors = rollback.mirrors});
       if (!reply) co_return add_context(reply.error(), "the new sync mode and any added mirrors stay");
     }
-    for (; rollback.added_mirror_count > 0; --rollback.added_mirror_count) {
-      const MirrorId mirror_id = rollback.mirrors.mirror_ids.back();
+    for (const std::vector<MirrorId>& mirror_ids : rollback.added_mirror_ids | std::views::reverse) {
+      const MirrorId mirror_id = mirror_ids.front();
       const auto reply = co_await admin_.change_mirrors(inode_id_, {.action = MirrorAction::kDelete,
                                                                     .mirror_id = mirror_id,
                                                                     .expected_mirrors = rollback.mirrors,
                                                                     .is_rollback = true});
       if (!reply) co_return add_context(reply.error(), fmt::format("the added mirror {} stays", mirror_id));
-      rollback.mirrors.mirror_ids.pop_back();
+      for (const MirrorId deleted_id : mirror_ids) std::erase(rollback.mirrors.mirror_ids, deleted_id);
     }
     co_return {};
   }
