@@ -193,6 +193,8 @@ ridge_add_planted_bug_test(split-from-cached-layout "stale read|two versions|las
 ridge_add_planted_bug_test(split-of-mixed-generations "two versions" --workload stale-mirror)
 ridge_add_planted_bug_test(totals-count-each-link "wrong totals")
 ridge_add_planted_bug_test(totals-ignore-foreign-links "wrong totals")
+ridge_add_planted_bug_test(mkdir-inherits-before-commit "omitted directory")
+ridge_add_planted_bug_test(setting-omits-moved-directories "omitted directory")
 ridge_add_planted_bug_test(tree-step-ignores-path "data loss by a tree job")
 ridge_add_planted_bug_test(tree-step-ignores-requester "data loss by a tree job")
 ridge_add_planted_bug_test(tree-step-outlives-job "data loss by a tree job")

@@ -120,6 +120,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, std::
                              make_owner_quota_workload(),
                              make_tree_workload(cluster),
                              make_trash_workload(scenario),
+                             make_inheritance_workload(),
                              make_overlap_workload(scenario),
                              make_strided_workload(scenario)};
   std::vector<Workload*> workloads = {&files};
