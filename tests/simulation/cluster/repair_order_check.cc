@@ -32,7 +32,9 @@ class RepairOrderCheck {
     for (const std::string& name : cluster_.get_storage_names())
       cluster_.get_host(name).get_disk().set_conditions({.bytes_per_second = 32 * kKiB});
     CO_ASSERT_ASSIGN(const WorkCounts old_counts, co_await count_work());
-    CO_ASSERT_OK(co_await change_server(kServerNames[0], first_action_));
+    if (first_action_) {
+      CO_ASSERT_OK(co_await change_server(kServerNames[0], *first_action_));
+    }
     if (first_action_ == ServerAction::kDrain || draw_boolean(0.5)) co_await sleep_for(1s);
     CO_ASSERT_OK(co_await change_server(kServerNames[1], ServerAction::kFail));
 
@@ -57,11 +59,13 @@ class RepairOrderCheck {
 
  private:
   struct WorkCounts {
-    size_t urgent_file_count = 0;  // They have a unit on each of the failed servers.
+    size_t urgent_file_count = 0;  // They have the least redundancy after the failures.
     size_t other_file_count = 0;
   };
 
   ClusterConnection& get_connection() { return client_->get_connection(); }
+
+  bool has_less_parity(size_t index) const { return !first_action_ && index % 10 == 9; }
 
   // Each new client gets its own write set.
   Task<Status> write_files() {
@@ -72,7 +76,7 @@ class RepairOrderCheck {
       }
       RIDGE_CO_ASSIGN(const Attributes attributes,
                       co_await client_->put_file({}, {kRootInode, std::to_string(index)}, contents,
-                                                 {.policy = Policy{1, {3, 3}}}));
+                                                 {.policy = Policy{1, {3, has_less_parity(index) ? 2U : 3U}}}));
       inode_ids_.push_back(attributes.inode_id);
     }
     RIDGE_CO_TRY(co_await wait_for_resync(get_connection()));
@@ -88,23 +92,27 @@ class RepairOrderCheck {
   Task<Result<WorkCounts>> count_work() {
     FileAdmin admin(client_->get_shard_caller(), {});
     WorkCounts counts;
-    for (const InodeId inode_id : inode_ids_) {
-      RIDGE_CO_ASSIGN(const LayoutReport report, co_await admin.describe_layout(inode_id));
+    for (size_t index = 0; index < inode_ids_.size(); ++index) {
+      RIDGE_CO_ASSIGN(const LayoutReport report, co_await admin.describe_layout(inode_ids_[index]));
       const auto has_unit = [&](const char* name) {
         return std::ranges::any_of(report.mirrors, [&](const MirrorReport& mirror) {
           return std::ranges::count(mirror.server_names, name) > 0;
         });
       };
-      if (has_unit(kServerNames[1]) && (first_action_ == ServerAction::kDrain || has_unit(kServerNames[0])))
+      const bool has_first_unit = first_action_ && has_unit(kServerNames[0]);
+      const bool has_second_unit = has_unit(kServerNames[1]);
+      if (has_second_unit && (first_action_ == ServerAction::kDrain || has_first_unit || has_less_parity(index)))
         ++counts.urgent_file_count;
       else
-        counts.other_file_count += std::ranges::any_of(kServerNames, has_unit);
+        counts.other_file_count += has_first_unit || has_second_unit;
     }
     co_return counts;
   }
 
   SimulatedCluster cluster_;
-  ServerAction first_action_ = draw_value({ServerAction::kDrain, ServerAction::kFail});
+  // Without one, a single server fails, and the files have two policies.
+  std::optional<ServerAction> first_action_ =
+      draw_value<std::optional<ServerAction>>({ServerAction::kDrain, ServerAction::kFail, std::nullopt});
   std::unique_ptr<Client> client_;
   std::vector<InodeId> inode_ids_;
 };

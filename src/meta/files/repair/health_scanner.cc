@@ -19,9 +19,8 @@ std::string make_cursor_key(PassKind kind) {
   return kind == PassKind::kRoutine ? key : key + 'f';
 }
 
-// Repair takes a file ahead of its position if it has lost several units of a stripe, or if `has_backlog`:
-// other work, such as a drain or a burst of stale files, was queued before the pass.
-void prioritize_repair(FileState& state, const FileChunks& file, bool has_backlog) {
+// Repair takes the files of a failed target by their fault tolerance, ahead of their positions.
+void prioritize_repair(FileState& state, const FileChunks& file) {
   const ClusterMap& map = state.shard.get_map();
   const FileLayout& layout = file.inode.contents.layout;
   uint32_t fault_tolerance = UINT32_MAX;
@@ -29,8 +28,7 @@ void prioritize_repair(FileState& state, const FileChunks& file, bool has_backlo
     fault_tolerance = std::min(fault_tolerance, assess_chunk(layout, chunk, map).fault_tolerance);
   // A file that was exposed before the failure has its position already.
   if (fault_tolerance == 0 && (has_stale_mirror(layout) || layout.chunk_counts.lost > 0)) return;
-  if ((has_backlog || fault_tolerance + 1 < get_nominal_fault_tolerance(layout)) &&
-      !RIDGE_IS_BUG_PLANTED("repair-in-queue-order"))
+  if (!RIDGE_IS_BUG_PLANTED("repair-in-queue-order"))
     state.queue.prioritize_file(file.inode.id, fault_tolerance);
 }
 
@@ -90,8 +88,6 @@ void HealthScanner::recheck_chunks(Transaction& transaction, std::span<const Chu
 Task<bool> HealthScanner::run_pass(PassKind kind, MapTracker::Pass pass) {
   std::string cursor = BackgroundTransaction(state_.leadership)->get(make_cursor_key(kind)).value_or("");
   bool is_complete = true;
-  const bool has_backlog = std::ranges::any_of(
-      kRunnableSections, [&](QueueSection section) { return state_.queue.has_unread(section); });
   do {
     co_await (kind == PassKind::kRoutine ? state_.shard.wait_for_scan_turn()
                                          : state_.leadership.yield_to_requests());
@@ -134,7 +130,7 @@ Task<bool> HealthScanner::run_pass(PassKind kind, MapTracker::Pass pass) {
     const BackgroundTransaction transaction(state_.leadership);
     recheck_chunks(*transaction, checks);
     if (kind == PassKind::kFailure) {
-      for (const FileChunks& file : files) prioritize_repair(state_, file, has_backlog);
+      for (const FileChunks& file : files) prioritize_repair(state_, file);
     }
     state_.map_tracker.repeat_verification(*transaction, blob_check.unreachable_target_ids);
     // The pass has not seen the blobs that a transfer has yet to move.
