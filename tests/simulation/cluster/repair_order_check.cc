@@ -74,9 +74,10 @@ class RepairOrderCheck {
       if (index % 4 == 0) {
         RIDGE_CO_ASSIGN(client_, co_await Client::connect({.connection = cluster_.get_connection_options()}));
       }
-      RIDGE_CO_ASSIGN(const Attributes attributes,
-                      co_await client_->put_file({}, {kRootInode, std::to_string(index)}, contents,
-                                                 {.policy = Policy{1, {3, has_less_parity(index) ? 2U : 3U}}}));
+      RIDGE_CO_ASSIGN(
+          const Attributes attributes,
+          co_await client_->put_file({}, {kRootInode, std::to_string(index)}, contents,
+                                     {.policy = Policy{1, {3, has_less_parity(index) ? 2U : 3U}}}));
       inode_ids_.push_back(attributes.inode_id);
     }
     RIDGE_CO_TRY(co_await wait_for_resync(get_connection()));
@@ -101,7 +102,8 @@ class RepairOrderCheck {
       };
       const bool has_first_unit = first_action_ && has_unit(kServerNames[0]);
       const bool has_second_unit = has_unit(kServerNames[1]);
-      if (has_second_unit && (first_action_ == ServerAction::kDrain || has_first_unit || has_less_parity(index)))
+      if (has_second_unit &&
+          (first_action_ == ServerAction::kDrain || has_first_unit || has_less_parity(index)))
         ++counts.urgent_file_count;
       else
         counts.other_file_count += has_first_unit || has_second_unit;

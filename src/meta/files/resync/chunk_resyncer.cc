@@ -150,8 +150,7 @@ bool must_keep_fault_tolerance(const FileLayout& layout, const ResyncChunkReques
                                  !violates_placement_rule(layout, chunk, map);
   if (request.plan.destination || is_optional_merge) return true;
   // A worker of format 5 does not follow assign_domains(), so all of its results could be refused.
-  if (!is_feature_enabled(Feature::kFormatVersion6, map.format_version))
-    return false;
+  if (!is_feature_enabled(Feature::kFormatVersion6, map.format_version)) return false;
   const std::optional<DomainAssignment> assignment =
       assign_domains(request.chunk, request.plan, map, request.mirror_pools, request.excluded_target_ids);
   return assignment && assignment->keeps_fault_tolerance;
