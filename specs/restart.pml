@@ -9,7 +9,11 @@
  *
  * With WITNESSES, two disks may become old, if the witnesses have recorded a later sequence of at least one.
  * A handshake then omits a voter only if all replies come from current logs. The witnesses are one register
- * for each node. Membership changes are not modelled. Each BUG_ macro removes one part of the rule.
+ * for each node.
+ *
+ * With GROWTH, the old disk of node 0 is from before the others became voters. It starts terms and appends
+ * entries alone, which no promise covers, until a leader of any term replaces its replica. The changes of
+ * membership themselves are not modelled. Each BUG_ macro removes one part of the rule.
  */
 
 #ifndef NODE_COUNT
@@ -84,6 +88,8 @@ Node node[NODE_COUNT];
 byte restart_count;
 byte old_disks;                /* A set of nodes. */
 bool has_unrecorded_old_disk;
+bool has_sole_voter;           /* Node 0 has its disk from before the growth. */
+#define IS_SOLE_VOTER(n) (n == 0 && has_sole_voter)
 bit witnessed_sequence[NODE_COUNT];
 byte elected_terms = BIT(1);
 byte committed_log[MAX_LOG];
@@ -128,19 +134,26 @@ inline restart(n) {
   skip /* A loop must not end a d_step. */
 }
 
-inline restore_old_disk(n) {
-#ifdef WITNESSES
-  old_disks = old_disks | BIT(n);
-  has_unrecorded_old_disk = has_unrecorded_old_disk || !witnessed_sequence[n];
-#else
-  old_disks = OLD_NODES;
-#endif
+inline erase_replica(n) {
   node[n].sequence = 0;
   node[n].term = 1;
   node[n].has_voted = true;
   node[n].length = 0;
   for (k : 0 .. MAX_LOG - 1) { node[n].log[k] = 0 };
   restart(n)
+}
+
+inline restore_old_disk(n) {
+#ifdef GROWTH
+  has_sole_voter = n == 0;
+#endif
+#ifdef WITNESSES
+  old_disks = old_disks | BIT(n);
+  has_unrecorded_old_disk = has_unrecorded_old_disk || !witnessed_sequence[n];
+#else
+  old_disks = OLD_NODES;
+#endif
+  erase_replica(n)
 }
 
 inline append_entry(n) {
@@ -276,7 +289,7 @@ inline receive_position(n, peer) {
   adopt_term(peer, node[n].fence_term);
   add_reply(n, peer);
 #ifndef BUG_NO_VOTE_FLOOR
-  node[n].vote_floor = MAX(node[n].vote_floor, POSITION(peer));
+  node[n].vote_floor = MAX(node[n].vote_floor, (IS_SOLE_VOTER(peer) -> 0 : POSITION(peer)));
 #endif
   if
   :: HAS_HANDSHAKE_QUORUM(n) -> node[n].role = FOLLOWER; node[n].replies = 0; node[n].has_unconfirmed_reply = false
@@ -285,8 +298,8 @@ inline receive_position(n, peer) {
 }
 
 #define CAN_REACH(n, peer, sender_role) \
-  (n != peer && node[n].role == sender_role && node[peer].term <= node[n].term)
-#define AWAITS(n, peer, phase) (node[n].role == phase && !(node[n].replies & BIT(peer)))
+  (n != peer && !IS_SOLE_VOTER(peer) && node[n].role == sender_role && node[peer].term <= node[n].term)
+#define AWAITS(n, peer, phase) (node[n].role == phase && !IS_SOLE_VOTER(n) && !(node[n].replies & BIT(peer)))
 
 #ifdef BUG_RECORD_WHILE_RECOVERING
 #define CAN_RECORD(n) true
@@ -313,6 +326,14 @@ end:
               node[0].role = LEADER }
   :: d_step { restart_count + REMAINING_OLD_DISKS < MAX_RESTARTS -> restart(_pid) }
   :: d_step { CAN_BECOME_OLD(_pid) -> restore_old_disk(_pid) }
+#ifdef GROWTH
+  :: d_step { IS_SOLE_VOTER(_pid) && node[0].term < MAX_TERM -> node[0].term++ }
+  :: d_step { IS_SOLE_VOTER(_pid) && node[0].length < MAX_LOG -> append_entry(0) }
+  :: d_step { has_sole_voter && node[_pid].role == LEADER -> has_sole_voter = false; erase_replica(0) }
+#ifdef BUG_SOLE_VOTER_REPLACES_LOGS
+  :: d_step { has_sole_voter && _pid != 0 && node[_pid].term < node[0].term -> replicate_log(0, _pid) }
+#endif
+#endif
 #ifdef WITNESSES
   :: d_step { (OLD_NODES & BIT(_pid)) && !node[_pid].sequence && CAN_RECORD(_pid) ->
               node[_pid].sequence = 1; witnessed_sequence[_pid] = 1 }

@@ -10,6 +10,6 @@
 - **Pages of 0.4.0** have no time. The version that the next page continues wins, and else the one with more copies. That is a guess, so `backup diff` fails for backups that precede the page.
 - **Rejected.** Listing the targets at the start of each term delays every failover, and proves nothing while one is down. A page number that is only the wall time lets the
   pages of an overridden leader, or of a faster clock, follow those of the restore; so each restore adds two years to an offset. Deleting the losing version would make a guess final.
-- **What stays.** If the clock also goes back, numbers can repeat, and the choice is as for 0.4.0. If the old disk precedes the backup, the first batch with each number wins, because the backup belongs to the discarded history.
+- **What stays.** If the clock also goes back, numbers can repeat, and the choice is as for 0.4.0. For an old disk that precedes the backup, see [restore-skips-batches-after-old-disk.md](restore-skips-batches-after-old-disk.md).
 - **Tests.** `SoleMetadataNode.*`. Before the fix, each waits for a repair without end.
 - **Cost.** A restore reads the pages twice, and keeps 48 bytes for each.

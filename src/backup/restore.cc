@@ -119,6 +119,8 @@ void adapt_root_keys(Transaction& transaction, const std::optional<ClusterFormat
   update_root_records<ServerRecord>(transaction, header->epoch, [&](ServerRecord& server) {
     // The maintenance may have ended after the backup.
     if (incarnation.marker) server.maintenance_time_left = {};
+    // The server may have gone back to an older program. A newer one registers again.
+    server.info.max_format_version = std::min(server.info.max_format_version, header->format_version);
   });
   update_root_records<TargetRecord>(transaction, header->epoch, [&](TargetRecord& target) {
     // It rises at most once in each epoch, so no earlier incarnation has had this value.
@@ -188,10 +190,12 @@ void skip_quota_versions(Transaction& transaction, const Incarnation& incarnatio
 
 using GroupStores = absl::btree_map<ShardId, std::unique_ptr<GroupStore>>;
 
-Task<> stage_keys(GroupStores& group_stores, ShardId shard_id, Bytes write_list) {
+// After a failure of `store` it drops the keys. The caller checks for that.
+Task<> stage_keys(const KeyValueStore& store, GroupStores& group_stores, ShardId shard_id, Bytes write_list) {
   const auto iterator = group_stores.find(shard_id);
   if (iterator == group_stores.end()) co_return;
-  while (!iterator->second->try_stage(write_list)) co_await sleep_for(kStoreRetryInterval);
+  while (store.get_background_status() && !iterator->second->try_stage(write_list))
+    co_await sleep_for(kStoreRetryInterval);
 }
 
 Task<Status> load_groups(RestoreOptions options, std::vector<raft::Position> positions, KeyValueStore& store,
@@ -200,9 +204,9 @@ Task<Status> load_groups(RestoreOptions options, std::vector<raft::Position> pos
   for (const GroupDefinition& group : groups) {
     group_stores[group.shard_id] = std::make_unique<GroupStore>(store, group.shard_id, GroupStore::Record{});
   }
-  RIDGE_CO_ASSIGN(
-      const BackupSummary summary,
-      co_await read_backup(options.backup_path, std::bind_front(stage_keys, std::ref(group_stores))));
+  RIDGE_CO_ASSIGN(const BackupSummary summary,
+                  co_await read_backup(options.backup_path, std::bind_front(stage_keys, std::cref(store),
+                                                                            std::ref(group_stores))));
   if (summary.header.positions != positions) {
     co_return make_error(ErrorCode::kConflict, "{} was replaced during the restore", options.backup_path);
   }
@@ -211,12 +215,13 @@ Task<Status> load_groups(RestoreOptions options, std::vector<raft::Position> pos
                encode(Marker{summary.header.creation_time, options.newer_blob_retention}));
   const auto backup_id = static_cast<uint64_t>(summary.header.creation_time.time_since_epoch().count());
   for (GroupDefinition& group : groups) {
-    co_await stage_keys(group_stores, group.shard_id, Bytes::copy_from(marker));
+    co_await stage_keys(store, group_stores, group.shard_id, Bytes::copy_from(marker));
     const raft::Position position = positions.at(to_integer(group.shard_id));
     const raft::SnapshotMetadata snapshot{raft::get_restored_position(position, backup_id),
                                           {.voters = std::move(group.members)}};
-    while (!group_stores[group.shard_id]->try_activate_staging(snapshot))
+    while (store.get_background_status() && !group_stores[group.shard_id]->try_activate_staging(snapshot))
       co_await sleep_for(kStoreRetryInterval);
+    RIDGE_CO_TRY(store.get_background_status());
   }
   co_return co_await store.flush();
 }

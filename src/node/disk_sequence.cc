@@ -9,6 +9,7 @@
 #include "node/meta_directory.h"
 #include "node/server_connection.h"
 #include "runtime/checksummed_file.h"
+#include "runtime/repeated_read.h"
 
 namespace ridge {
 namespace {
@@ -67,7 +68,8 @@ Task<> DiskSequence::maintain_sequence() {
 }
 
 Task<Status> DiskSequence::load_record() {
-  RIDGE_CO_ASSIGN(const std::string payload, co_await read_checksummed_file(path_));
+  RIDGE_CO_ASSIGN(const std::string payload,
+                  co_await repeat_failed_read([this] { return read_checksummed_file(path_); }));
   RIDGE_CO_ASSIGN(record_, decode<Record>(payload));
   co_return {};
 }
@@ -92,6 +94,7 @@ Task<> DiskSequence::recover_logs(TaskGroup& updates) {
     }
     if (needs_updates && status) {
       has_started_updates_ = true;
+      judged_logs_ = saved_logs;
       updates.spawn(run_updates());
     }
     query_time = get_time() + kUpdateInterval;
@@ -144,7 +147,13 @@ Task<> DiskSequence::run_updates() {
     if (record.witnesses.empty() && record.former_witnesses.empty() && record_.former_witnesses.empty())
       continue;
     for (const LogStatus& log : host_.list_logs()) {
-      if (log.is_current) record.current_logs.push_back({log.shard_id, log.committed_index});
+      const auto judged_log = std::ranges::find(judged_logs_, log.shard_id, &SavedLog::shard_id);
+      if (log.is_current)
+        record.current_logs.push_back({log.shard_id, log.committed_index});
+      else if (judged_log != judged_logs_.end())
+        record.current_logs.push_back(*judged_log);
+      // A replica that is deleted and created again must not inherit the judgement.
+      if (log.is_current && judged_log != judged_logs_.end()) judged_logs_.erase(judged_log);
     }
     const bool is_urgent = record.witnesses != record_.witnesses || witnessed_sequence_ > record_.sequence ||
                            !std::ranges::equal(record.current_logs, record_.current_logs, {},

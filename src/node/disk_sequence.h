@@ -75,6 +75,8 @@ class DiskSequence {
   uint64_t selection_epoch_ = 0;
   absl::btree_map<TargetId, uint32_t> former_witness_reply_counts_;  // Of consecutive replies.
   bool has_started_updates_ = false;
+  // The logs of the record that the witnesses have judged current. Each stays in the later records.
+  std::vector<SavedLog> judged_logs_;
   RpcClient client_;
   TaskGroup notifications_;
 };

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "cluster/map_changes.h"
+#include "node/meta_disk_monitor.h"
 #include "node/server_connection.h"
 #include "node/version_follower.h"
 
@@ -67,7 +68,10 @@ Task<Result<MetaIdentity>> load_identity(const MetaNodeOptions& options, std::st
                          "{} belongs to cluster {:016x}, but the secret is that of cluster {:016x}",
                          options.data_directory, identity.cluster_id, options.node.cluster_secret.cluster_id);
   }
-  if (file->format_version < kMinFormatVersion) RIDGE_CO_TRY(co_await write_identity(options, identity));
+  if (file->format_version >= kMinFormatVersion) co_return identity;
+  // Without a reserve, the write shows whether the disk has space.
+  std::ignore = co_await release_start_reserve(get_thread_directory(options, 0));
+  RIDGE_CO_TRY(co_await write_identity(options, identity));
   co_return identity;
 }
 

@@ -4,6 +4,7 @@
 #include "node/server_connection.h"
 #include "protocol/session_messages.h"
 #include "replica/log_file.h"
+#include "runtime/repeated_read.h"
 
 namespace ridge {
 namespace {
@@ -74,6 +75,11 @@ Task<Status> discard_data(const MetaNodeOptions& options, uint32_t thread_index,
   co_return co_await file_system.sync_directory(thread_directory);
 }
 
+Task<Status> check_log(std::string directory) {
+  RIDGE_CO_TRY(co_await LogFile(std::move(directory)).replay({}));
+  co_return {};
+}
+
 Task<Result<bool>> try_replace_data(const MetaNodeOptions& options, uint32_t thread_index) {
   const std::string marker_path = get_marker_path(options, thread_index);
   const std::string rebuild_marker_path = get_rebuild_marker_path(options, thread_index);
@@ -95,7 +101,7 @@ Task<Result<bool>> try_replace_data(const MetaNodeOptions& options, uint32_t thr
   const std::string log_directory = get_log_directory(options, thread_index);
   spdlog::warn("{} is damaged, and is rebuilt once each of its groups has a leader on another node",
                directory);
-  const auto logs = co_await LogFile(log_directory).replay({});
+  const Status logs = co_await repeat_failed_read([&] { return check_log(log_directory); });
   if (logs.has_error_code(ErrorCode::kCorrupt)) {
     TaskGroup tasks;
     tasks.spawn(announce_lost_log(options, thread_index));

@@ -14,6 +14,7 @@
 #include "node/meta_rebuild.h"
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
+#include "node/sole_voter_check.h"
 #include "node/version_follower.h"
 #include "protocol/meta_probe_messages.h"
 #include "raft/incarnation.h"
@@ -23,8 +24,11 @@
 namespace ridge {
 namespace {
 
-constexpr Duration kMaxReadErrorTime = 60s;
+// Of each of the two verifications that must fail.
+constexpr Duration kMaxReadErrorTime = 30s;
 constexpr Duration kMaxLeaderWait = 1s;
+// Two reports of damage within this time of serving confirm each other.
+constexpr Duration kDamageConfirmationTime = 1h;
 
 class MetaThread {
  public:
@@ -68,6 +72,7 @@ class MetaThread {
     Event finished;
     DiskSequence disk_sequence(options_, identity_.node_id, thread_index_, *replica_host_, connection_);
     TaskGroup tasks;
+    tasks.spawn(check_sole_voters(options_, identity_, thread_index_, *replica_host_));
     tasks.spawn(disk_sequence.maintain_sequence());
     tasks.spawn(store_result(serve_requests(), status, &finished));
     tasks.spawn(store_result(watch_directory(options_, directory_, thread_index_), status, &finished));
@@ -78,6 +83,9 @@ class MetaThread {
     while (!get_runtime().get_blocked_domains().empty()) co_await sleep_for(10ms);
     co_return disk_error ? Status(*disk_error) : *status;
   }
+
+  // False if a kCorrupt of run() came from a read of the local disk, and not from the other voters' digests.
+  bool has_failed_digest() const { return replica_host_ && store_->get_background_status(); }
 
  private:
   Task<Status> serve_requests() {
@@ -331,6 +339,9 @@ Task<Status> run_meta_thread(const MetaNodeOptions& options, const MetaDirectory
                              uint32_t thread_index, StoreOpener open_store, bool should_verify_store) {
   std::optional<MetaDiskMonitor> disk_monitor;
   if (thread_index == 0) disk_monitor.emplace(options.data_directory, directory.identity.thread_count);
+  // The previous opening, or a recent run, has reported damage.
+  bool has_damaged_opening = false;
+  bool has_damaged_run = false;
   for (Backoff backoff(100ms, 2s);; co_await backoff.wait()) {
     RIDGE_CO_TRY(co_await check_directory_identity(options, directory));
     if (const Status status = co_await release_start_reserve(get_thread_directory(options, thread_index));
@@ -339,17 +350,27 @@ Task<Status> run_meta_thread(const MetaNodeOptions& options, const MetaDirectory
     RIDGE_CO_ASSIGN(const bool is_store_replaced, co_await replace_damaged_data(options, thread_index));
     auto store = co_await open_verified_store(options, thread_index, open_store, should_verify_store);
     Status status = store ? Status() : store.error();
+    bool is_damage_proven = false;
     if (store) {
+      should_verify_store = has_damaged_opening = false;
+      const TimePoint start_time = get_time();
       RIDGE_CO_ASSIGN(auto listener, co_await listen_for_thread(options.node, thread_index));
       MetaThread thread(options, directory, thread_index, std::move(listener), std::move(*store),
                         disk_monitor);
       status = co_await thread.run(is_store_replaced);
+      is_damage_proven = thread.has_failed_digest();
+      if (get_time() - start_time > kDamageConfirmationTime) has_damaged_run = false;
     }
     if (status || !is_disk_error(status.error().code)) co_return status;
     spdlog::error("metadata thread {} stops and recovers: {}", thread_index, status.error().message);
-    if (status.has_error_code(ErrorCode::kCorrupt))
+    const bool is_corrupt = status.has_error_code(ErrorCode::kCorrupt);
+    // One wrong read must not discard the data.
+    if (is_corrupt && (std::exchange(store ? has_damaged_run : has_damaged_opening, true) || is_damage_proven)) {
       co_await mark_thread_damaged(options, thread_index, status.error().message);
-    should_verify_store = status.has_error_code(ErrorCode::kIo);
+      has_damaged_opening = has_damaged_run = should_verify_store = false;
+    } else {
+      should_verify_store |= is_corrupt || status.has_error_code(ErrorCode::kIo);
+    }
   }
 }
 

@@ -11,6 +11,7 @@
 
 #include "node/meta_thread.h"
 #include "node/storage_thread.h"
+#include "replica/rocksdb_store.h"
 #include "runtime/real/real_runtime.h"
 
 namespace ridge {
@@ -151,6 +152,10 @@ Task<Result<std::unique_ptr<KeyValueStore>>> open_real_store(RocksDbOptions opti
   co_return open_rocksdb_store(directory, options);
 }
 
+Task<Result<std::unique_ptr<KeyValueStore>>> open_store_for_loading(std::string directory) {
+  co_return open_rocksdb_store_for_loading(directory);
+}
+
 Task<Status> open_directory(const MetaNodeOptions& options, MetaDirectory& directory) {
   Result<MetaDirectory> result = co_await open_meta_directory(options);
   // The outage that made the process restart itself may still last.
@@ -167,8 +172,8 @@ Task<Status> open_directory(const MetaNodeOptions& options, MetaDirectory& direc
 
 Status format_meta_node(const MetaNodeOptions& options, const ClusterFormat& format,
                         GroupFormatter create_groups) {
-  return RealRuntime().run(format_meta_directory(
-      options, format, std::bind_front(open_real_store, RocksDbOptions{}), std::move(create_groups)));
+  return RealRuntime().run(
+      format_meta_directory(options, format, open_store_for_loading, std::move(create_groups)));
 }
 
 Status run_meta_node(const MetaNodeOptions& options, BackgroundTaskFactory create_task) {

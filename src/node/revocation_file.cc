@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "runtime/file_system.h"
+#include "runtime/repeated_read.h"
 
 namespace ridge {
 namespace {
@@ -18,16 +19,20 @@ uint32_t compute_record_checksum(const std::vector<uint64_t>& key_ids) {
   return compute_checksum(encode(RevocationRecord{key_ids}));
 }
 
-}  // namespace
-
-Task<Status> RevocationFile::load_keys() {
-  const Result<std::string> contents = co_await read_whole_file(path_);
-  if (contents.has_error_code(ErrorCode::kNotFound)) co_return {};
+Task<Result<std::vector<uint64_t>>> read_key_ids(std::string path) {
+  const Result<std::string> contents = co_await read_whole_file(path);
+  if (contents.has_error_code(ErrorCode::kNotFound)) co_return std::vector<uint64_t>();
   RIDGE_CO_TRY(contents);
   Result<RevocationRecord> record = decode<RevocationRecord>(*contents);
   if (!record || record->checksum != compute_record_checksum(record->key_ids))
-    co_return make_error(ErrorCode::kCorrupt, "{} is damaged", path_);
-  key_ids_ = std::move(record->key_ids);
+    co_return make_error(ErrorCode::kCorrupt, "{} is damaged", path);
+  co_return std::move(record->key_ids);
+}
+
+}  // namespace
+
+Task<Status> RevocationFile::load_keys() {
+  RIDGE_CO_ASSIGN(key_ids_, co_await repeat_failed_read([this] { return read_key_ids(path_); }));
   co_return {};
 }
 

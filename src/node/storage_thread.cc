@@ -215,12 +215,23 @@ class StorageThread {
     return idle_time;
   }
 
+  // A restore or an override lowers the version that the map has for this server.
+  bool is_version_unregistered() const {
+    const std::vector<ServerInfo>& servers = connection_->get_map()->servers;
+    const auto server = std::ranges::find(servers, options_.node.name, &ServerInfo::name);
+    return server != servers.end() && server->max_format_version < registration_.max_format_version;
+  }
+
   Task<Result<ProbeTargetsReply>> probe_targets(const Identity& /*caller*/, ProbeTargetsRequest request) {
     // The root group needs a registration for a failed target, and for one that a restored backup lacks.
-    const bool needs_registration = std::ranges::any_of(get_targets(), [&](const Target* target) {
-      return std::ranges::count(request.target_ids, target->get_id()) == 0 ||
-             connection_->get_map()->find_target(target->get_id())->state == TargetState::kFailed;
-    });
+    const bool needs_registration =
+        std::ranges::any_of(get_targets(),
+                            [&](const Target* target) {
+                              return std::ranges::count(request.target_ids, target->get_id()) == 0 ||
+                                     connection_->get_map()->find_target(target->get_id())->state ==
+                                         TargetState::kFailed;
+                            }) ||
+        is_version_unregistered();
     if (!needs_registration && next_registration_time_ != TimePoint::min())
       next_registration_time_ = get_time() + kProbeTimeout;
     ProbeTargetsReply reply{.incarnation = incarnation_, .has_lost_root = !connection_->has_root_leader()};

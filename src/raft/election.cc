@@ -30,12 +30,13 @@ void Node::tick_election() {
 }
 
 bool Node::can_campaign() const {
-  if (is_sole_voter() && conflict_tick_count_ > 0) return false;
+  const bool is_initial = log_.get_latest_configuration().epoch == 0;
+  if (is_sole_voter() && (conflict_tick_count_ > 0 || (is_suspended_ && is_initial))) return false;
   return !is_leader() && is_vote_durable() && can_vote_for(log_.get_last_position());
 }
 
 bool Node::can_vote_for(Position candidate_position) const {
-  if (is_recovering() || candidate_position < log_.get_last_position()) return false;
+  if (is_recovering() || superseding_member_ || candidate_position < log_.get_last_position()) return false;
   // A backup replaces a group's history only if a majority was restored from it.
   if (is_restored_position(candidate_position) && !is_restored_position(log_.get_last_position()))
     return false;

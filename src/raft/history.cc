@@ -27,7 +27,9 @@ void Node::describe_history(Message& message) const {
   const Configuration& configuration = log_.get_latest_configuration();
   message.history_id = configuration.get_history_id();
   message.is_from_sole_voter = is_sole_voter();
-  if (message.is_from_sole_voter) message.sole_voter_history_ids = configuration.history_ids;
+  if (!message.is_from_sole_voter) return;
+  message.sole_voter_history_ids = configuration.history_ids;
+  message.configurations = list_active_configurations();  // For detect_superseded_sender().
 }
 
 bool Node::is_of_another_history(const Message& message) const {

@@ -20,7 +20,10 @@ void Node::change_members(const Configuration& desired) {
     return;
   if (find_member(current.voters, options_.self.id) == nullptr) return;
 
-  Configuration next{.voters = current.voters, .epoch = desired.epoch};
+  // A sole voter's epoch is that of the entry which made it one, and no earlier entry has it: see
+  // sole_voter.cc.
+  const bool involves_sole_voter = current.voters.size() == 1 || desired.voters.size() == 1;
+  Configuration next{.voters = current.voters, .epoch = involves_sole_voter ? current.epoch : desired.epoch};
   bool is_ready = true;
   size_t caught_up_count = 0;
   for (const Member& member : desired.voters) {
@@ -35,6 +38,9 @@ void Node::change_members(const Configuration& desired) {
   }
   if (desired.voters.size() < current.voters.size()) is_ready &= can_shrink_to(desired);
   if (is_ready && caught_up_count > desired.voters.size() / 2) next = desired;
+  // The epoch of a group that has only ever had this voter stays zero, also at a new address.
+  if (is_sole_voter() && next.voters.size() == 1 && next.voters.front().id == options_.self.id)
+    next.epoch = current.epoch;
   replace_lagging_voters(next, desired);
   if (next.voters != current.voters || next.learners != current.learners)
     append_configuration(std::move(next));

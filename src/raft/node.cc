@@ -39,7 +39,9 @@ void Node::tick() {
 }
 
 void Node::receive_message(const Member& sender, Message message) {
-  if (detect_sole_voter_conflict(sender, message)) return;
+  if (detect_sole_voter_conflict(sender, message) || detect_superseded_sender(sender, message) ||
+      detect_superseded_log(sender, message))
+    return;
   notify_if_removed(sender);
   if (message.term > term_) adopt_term(message.term);
   const bool is_request = message.type == MessageType::kHandshake || message.type == MessageType::kPreVote;

@@ -93,7 +93,12 @@ class Node {
   std::vector<MetaNodeId> list_lagging_members() const;
 
   // See ReplicaHost.
-  void confirm_log() { is_log_confirmed_ = true; }
+  void confirm_log() {
+    is_log_confirmed_ = true;
+    is_suspended_ = false;
+  }
+  // A sole voter whose group has never had other voters does not campaign until confirm_log().
+  void suspend_initial_sole_voter();
   void override_recovery();
   void force_sole_voter();
 
@@ -104,7 +109,7 @@ class Node {
   bool is_transferring_leadership() const { return transfer_target_.has_value(); }
   bool is_recovering() const { return restart_proof_ && !restart_proof_->get_vote_floor(); }
   // True if the other members or confirm_log() have shown that the log is not an old copy.
-  bool is_log_current() const { return !restart_proof_ || is_log_confirmed_; }
+  bool is_log_current() const { return !superseding_member_ && (!restart_proof_ || is_log_confirmed_); }
   // The group has removed this replica, so its data can be deleted.
   bool is_removed() const { return is_removed_; }
   bool has_state() const { return log_.get_last_index() > 0; }
@@ -217,6 +222,10 @@ class Node {
   // Returns true if the message must be dropped.
   bool detect_sole_voter_conflict(const Member& sender, const Message& message);
 
+  // sole_voter.cc. These two return true if the message must be dropped.
+  bool detect_superseded_sender(const Member& sender, Message& message);
+  bool detect_superseded_log(const Member& sender, const Message& message);
+
   // leader.cc
   void become_leader();
   void tick_leader();
@@ -295,6 +304,9 @@ class Node {
   // Counts down after detect_sole_voter_conflict() has found one.
   uint64_t conflict_tick_count_ = 0;
   MetaNodeId conflicting_member_id_{};
+  // It has proved that the disk of this sole voter is old.
+  std::optional<Member> superseding_member_;
+  bool is_suspended_ = false;  // See suspend_initial_sole_voter().
 
   // Leaders.
   absl::btree_map<MetaNodeId, Follower> followers_;

@@ -25,6 +25,10 @@ void Node::tick_recovery() {
 void Node::send_handshakes() {
   std::vector<Member> members = list_other_members();
   std::vector<Member> candidates = std::exchange(recent_senders_, {});
+  // A member whose disk has moved to another host cannot change its stored address without a leader.
+  for (Member& member : members) {
+    if (const Member* sender = find_member(candidates, member.id)) member = *sender;
+  }
   if (restart_proof_) std::ranges::move(restart_proof_->list_voters(), std::back_inserter(candidates));
   for (const Member& member : candidates) {
     if (member.id != options_.self.id && !find_member(members, member.id)) members.push_back(member);
@@ -114,6 +118,8 @@ void Node::override_recovery() {
 
 void Node::force_sole_voter() {
   restart_proof_.reset();
+  superseding_member_.reset();
+  is_suspended_ = false;
   start_incarnation();
   const Configuration& latest = log_.get_latest_configuration();
   start_history({.voters = {options_.self}, .epoch = latest.epoch, .history_ids = latest.history_ids});
@@ -122,6 +128,7 @@ void Node::force_sole_voter() {
 }
 
 std::vector<Member> Node::list_awaited_members() const {
+  if (superseding_member_) return {*superseding_member_};
   if (!is_recovering() || find_active_leader() != nullptr) return {};
   return restart_proof_->list_awaited_voters();
 }

@@ -1,6 +1,8 @@
 // RocksDB holds the sorted files, their caches and their compaction. Its memtable is not used: writes collect
 // in a WriteBuffer, which a background thread turns into a file and ingests (journal/042-metadata-store.md).
 
+#include "replica/rocksdb_store.h"
+
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
@@ -12,7 +14,6 @@
 #include <bit>
 #include <condition_variable>
 #include <deque>
-#include <filesystem>
 #include <future>
 #include <mutex>
 #include <thread>
@@ -21,8 +22,8 @@
 #include "base/key_encoding.h"
 #include "replica/block_verifier.h"
 #include "replica/empty_ranges.h"
+#include "replica/io_error_recorder.h"
 #include "replica/rocksdb_environment.h"
-#include "replica/store.h"
 #include "replica/write_buffer.h"
 #include "replica/write_list.h"
 #include "runtime/real/thread_pool.h"
@@ -57,8 +58,13 @@ std::unordered_map<std::string, std::string> make_compaction_options(bool is_bur
           {"max_compaction_bytes", std::to_string(budget_bytes / 64 * 25)}};
 }
 
-Status convert_status(const rocksdb::Status& status) {
+Status convert_status(const rocksdb::Status& status, const IoErrorRecorder& io_errors) {
   if (status.ok()) return {};
+  // RocksDB reports some failed system calls as damage. The next opening of the store shows if it has any.
+  if (const Status io_status = io_errors.get_status(); !io_status && !status.IsNoSpace()) {
+    return make_error(io_status.error().code, "the metadata store failed: {}, after {}", status.ToString(),
+                      io_status.error().message);
+  }
   // A damaged name or version number appears as a missing file or an unsupported feature.
   const ErrorCode code = status.IsNoSpace()                               ? ErrorCode::kNoSpace
                          : status.IsIOError() && !status.IsPathNotFound() ? ErrorCode::kIo
@@ -69,11 +75,15 @@ Status convert_status(const rocksdb::Status& status) {
 // The first error of a background thread.
 class BackgroundStatus final : public rocksdb::EventListener {
  public:
+  explicit BackgroundStatus(std::shared_ptr<IoErrorRecorder> io_errors) : io_errors_(std::move(io_errors)) {}
+
+  IoErrorRecorder& get_io_errors() const { return *io_errors_; }
+
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
     // RocksDB repeats a compaction whose error is cleared.
     if (reason == rocksdb::BackgroundErrorReason::kCompaction && status->IsNoSpace())
       *status = rocksdb::Status::OK();
-    record_status(convert_status(*status));
+    record_status(convert_status(*status, *io_errors_));
   }
 
   void OnCompactionCompleted(rocksdb::DB* /*database*/, const rocksdb::CompactionJobInfo& job) override {
@@ -99,6 +109,7 @@ class BackgroundStatus final : public rocksdb::EventListener {
   }
 
  private:
+  std::shared_ptr<IoErrorRecorder> io_errors_;
   mutable std::mutex mutex_;
   Status status_;
   std::atomic<bool> is_compaction_blocked_ = false;
@@ -110,8 +121,8 @@ using FailureHandler = std::function<void(const Error&)>;
 class RocksDbCursor final : public SeekableCursor {
  public:
   RocksDbCursor(rocksdb::DB& database, std::string_view end, bool should_fill_cache,
-                const FailureHandler& handle_failure)
-      : end_(end), end_slice_(end_), handle_failure_(handle_failure) {
+                const IoErrorRecorder& io_errors, const FailureHandler& handle_failure)
+      : end_(end), end_slice_(end_), io_errors_(io_errors), handle_failure_(handle_failure) {
     rocksdb::ReadOptions options;
     options.iterate_upper_bound = &end_slice_;
     options.fill_cache = should_fill_cache;
@@ -137,13 +148,14 @@ class RocksDbCursor final : public SeekableCursor {
       const BlockVerificationScope scope(status_);
       move();
     }
-    if (status_ && !iterator_->Valid()) status_ = convert_status(iterator_->status());
+    if (status_ && !iterator_->Valid()) status_ = convert_status(iterator_->status(), io_errors_);
     is_valid_ = status_ && iterator_->Valid();
     if (!status_) handle_failure_(status_.error());
   }
 
   std::string end_;
   rocksdb::Slice end_slice_;
+  const IoErrorRecorder& io_errors_;
   const FailureHandler& handle_failure_;
   std::unique_ptr<rocksdb::Iterator> iterator_;
   Status status_;
@@ -155,9 +167,13 @@ class RocksDbSnapshot final : public StoreSnapshot {
   // Shared with the reading thread, which continues after a cancellation.
   struct State {
     std::shared_ptr<rocksdb::DB> database;
+    std::shared_ptr<BackgroundStatus> background_status;
     std::string prefix;
     Status status;
-    FailureHandler record_failure = [this](const Error& error) { status = error; };
+    FailureHandler record_failure = [this](const Error& error) {
+      status = error;
+      background_status->record_status(error);
+    };
     std::unique_ptr<SeekableCursor> cursor;
     bool is_positioned = false;
   };
@@ -191,10 +207,11 @@ rocksdb::Options make_ingestion_options(rocksdb::Options options) {
 class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(std::shared_ptr<rocksdb::DB> database, std::shared_ptr<BackgroundStatus> background_status,
-               const RocksDbOptions& options)
+               const RocksDbOptions& options, bool should_wait_for_space)
       : database_(std::move(database)),
         background_status_(std::move(background_status)),
         buffer_bytes_(options.buffer_bytes),
+        should_wait_for_space_(should_wait_for_space),
         handle_read_failure_(options.handle_read_failure) {}
 
   ~RocksDbStore() override {
@@ -212,7 +229,7 @@ class RocksDbStore final : public KeyValueStore {
     std::string value;
     const rocksdb::Status status = database_->Get(read_options_, key, &value);
     if (status.IsNotFound()) return std::nullopt;
-    if (!status.ok()) handle_read_failure_(convert_status(status).error());
+    if (!status.ok()) handle_read_failure_(check_status(status).error());
     return value;
   }
 
@@ -232,6 +249,7 @@ class RocksDbStore final : public KeyValueStore {
     const std::string end = get_prefix_end(prefix);
     auto state = std::make_shared<RocksDbSnapshot::State>();
     state->database = database_;
+    state->background_status = background_status_;
     state->prefix = prefix;
     state->cursor =
         make_layered_cursor(WriteBuffer::copy_range(buffer_, prefix, end),
@@ -280,9 +298,12 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   Task<Status> verify_files() override {
-    return snapshot_threads_.run([database = database_]() -> Status {
+    return snapshot_threads_.run([database = database_, background_status = background_status_]() -> Status {
+      background_status->get_io_errors().clear_status();  // Only the errors of this attempt count.
       const rocksdb::Status status = database->VerifyChecksum();
-      if (Status result = convert_status(status); !result.has_error_code(ErrorCode::kCorrupt)) return result;
+      if (Status result = convert_status(status, background_status->get_io_errors());
+          !result.has_error_code(ErrorCode::kCorrupt))
+        return result;
       return make_error(ErrorCode::kCorrupt, "the metadata store {} is damaged: {}", database->GetName(),
                         status.ToString());
     });
@@ -296,12 +317,16 @@ class RocksDbStore final : public KeyValueStore {
     std::shared_future<void> ingested;
   };
 
+  Status check_status(const rocksdb::Status& status) const {
+    return convert_status(status, background_status_->get_io_errors());
+  }
+
   // Covers everything but the present buffer. A full buffer may be in the database too, which is harmless.
   std::unique_ptr<SeekableCursor> make_immutable_cursor(std::string_view begin, std::string_view end,
                                                         bool should_fill_cache,
                                                         const FailureHandler& handle_failure) {
-    std::unique_ptr<SeekableCursor> cursor =
-        std::make_unique<RocksDbCursor>(*database_, end, should_fill_cache, handle_failure);
+    std::unique_ptr<SeekableCursor> cursor = std::make_unique<RocksDbCursor>(
+        *database_, end, should_fill_cache, background_status_->get_io_errors(), handle_failure);
     for (const FullBuffer& full_buffer : full_buffers_) {
       cursor = make_layered_cursor(full_buffer.buffer, std::move(cursor), begin, end);
     }
@@ -338,7 +363,8 @@ class RocksDbStore final : public KeyValueStore {
     if (is_closing_) return {};
     const std::string path = database_->GetName() + "/ingestion.tmp";
     Status status = write_table(buffer, path);
-    for (; status.has_error_code(ErrorCode::kNoSpace) && !is_closing_; status = write_table(buffer, path)) {
+    for (; status.has_error_code(ErrorCode::kNoSpace) && should_wait_for_space_ && !is_closing_;
+         status = write_table(buffer, path)) {
       database_->GetEnv()->DeleteFile(path).PermitUncheckedError();
       std::this_thread::sleep_for(1s);
     }
@@ -347,28 +373,28 @@ class RocksDbStore final : public KeyValueStore {
     options.move_files = true;
     options.write_global_seqno = false;
     const TableRetentionScope retention_scope;
-    return convert_status(database_->IngestExternalFile({path}, options));
+    return check_status(database_->IngestExternalFile({path}, options));
   }
 
   Status write_table(const WriteBuffer& buffer, const std::string& path) {
     // After a crash the name may be a second link to a live file, which opening it would truncate.
     rocksdb::Env& environment = *database_->GetEnv();
-    if (!environment.FileExists(path).IsNotFound()) RIDGE_TRY(convert_status(environment.DeleteFile(path)));
+    if (!environment.FileExists(path).IsNotFound()) RIDGE_TRY(check_status(environment.DeleteFile(path)));
 
     const rocksdb::Options options = make_ingestion_options(database_->GetOptions());
     // With `bytes_per_sync`, a sync of the log does not wait for the whole table.
     rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, nullptr, false);
-    RIDGE_TRY(convert_status(writer.Open(path)));
+    RIDGE_TRY(check_status(writer.Open(path)));
     for (const auto& [partition_id, partition] : buffer.get_partitions()) {
       for (const WriteBuffer::Item& item : partition.sort_items()) {
         const std::optional<std::string_view> value = item.get_value();
-        RIDGE_TRY(convert_status(value ? writer.Put(item.get_key(), *value) : writer.Delete(item.get_key())));
+        RIDGE_TRY(check_status(value ? writer.Put(item.get_key(), *value) : writer.Delete(item.get_key())));
       }
     }
     // A range deletion does not hide the keys of its own file.
     for (const auto& [begin, end] : buffer.get_erased_ranges())
-      RIDGE_TRY(convert_status(writer.DeleteRange(begin, end)));
-    return convert_status(writer.Finish());
+      RIDGE_TRY(check_status(writer.DeleteRange(begin, end)));
+    return check_status(writer.Finish());
   }
 
   // Runs on a thread of its own.
@@ -397,6 +423,7 @@ class RocksDbStore final : public KeyValueStore {
   std::shared_ptr<rocksdb::DB> database_;
   std::shared_ptr<BackgroundStatus> background_status_;
   uint64_t buffer_bytes_;
+  bool should_wait_for_space_;
   FailureHandler handle_read_failure_;
   rocksdb::ReadOptions read_options_;
   std::shared_ptr<WriteBuffer> buffer_ = std::make_shared<WriteBuffer>();
@@ -450,40 +477,54 @@ rocksdb::Options make_database_options(const RocksDbOptions& limits) {
   return options;
 }
 
-bool has_tables(const std::string& directory) {
-  std::error_code error;
-  return std::ranges::any_of(std::filesystem::directory_iterator(directory, error),
-                             [](const auto& entry) { return entry.path().extension() == ".sst"; });
+Result<bool> has_tables(rocksdb::Env& environment, const std::string& directory) {
+  std::vector<std::string> names;
+  if (const rocksdb::Status status = environment.GetChildren(directory, &names); !status.ok())
+    return make_error(ErrorCode::kIo, "cannot list {}: {}", directory, status.ToString());
+  return std::ranges::any_of(names, [](const std::string& name) { return name.ends_with(".sst"); });
 }
 
-}  // namespace
-
-Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory,
-                                                          RocksDbOptions options) {
+Result<std::unique_ptr<KeyValueStore>> open_store(const std::string& directory, RocksDbOptions options,
+                                                  bool should_wait_for_space) {
   if (!options.handle_read_failure)
     options.handle_read_failure = [](const Error& error) { RIDGE_ASSERT(false, "{}", error.message); };
+  const auto io_errors = std::make_shared<IoErrorRecorder>();
   const std::shared_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(make_verifying_file_system(
-      make_retaining_file_system(options.file_system ? options.file_system : rocksdb::FileSystem::Default()),
+      make_retaining_file_system(make_recording_file_system(
+          options.file_system ? options.file_system : rocksdb::FileSystem::Default(), io_errors)),
       options.read_timeout));
-  const auto background_status = std::make_shared<BackgroundStatus>();
+  const auto background_status = std::make_shared<BackgroundStatus>(io_errors);
   rocksdb::Options database_options = make_database_options(options);
   database_options.env = environment.get();
   database_options.info_log = make_rocksdb_logger(directory);
   database_options.listeners.push_back(background_status);
-  // Otherwise a store that lost its file CURRENT would open as an empty one.
-  database_options.create_if_missing = !has_tables(directory);
 
   // RocksDB lists the directory before it creates it, and logs that failure.
-  RIDGE_TRY(convert_status(environment->CreateDirIfMissing(directory)));
+  RIDGE_TRY(convert_status(environment->CreateDirIfMissing(directory), *io_errors));
+  // Otherwise a store that lost its file CURRENT would open as an empty one.
+  RIDGE_ASSIGN(const bool is_populated, has_tables(*environment, directory));
+  database_options.create_if_missing = !is_populated;
   rocksdb::DB* opened_database = nullptr;
-  if (const Status status = convert_status(rocksdb::DB::Open(database_options, directory, &opened_database));
+  if (const Status status =
+          convert_status(rocksdb::DB::Open(database_options, directory, &opened_database), *io_errors);
       !status)
     return add_context(status.error(), fmt::format("cannot open {}", directory));
   // The deleter keeps the environment alive.
   std::shared_ptr<rocksdb::DB> database(opened_database,
                                         [environment](rocksdb::DB* pointer) { delete pointer; });
   return std::unique_ptr<KeyValueStore>(
-      std::make_unique<RocksDbStore>(std::move(database), background_status, options));
+      std::make_unique<RocksDbStore>(std::move(database), background_status, options, should_wait_for_space));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory,
+                                                          RocksDbOptions options) {
+  return open_store(directory, std::move(options), true);
+}
+
+Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store_for_loading(const std::string& directory) {
+  return open_store(directory, {}, false);
 }
 
 }  // namespace ridge

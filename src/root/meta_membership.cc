@@ -11,6 +11,14 @@
 #include "root/replica_placement.h"
 
 namespace ridge {
+namespace {
+
+size_t count_member_nodes(const RootState& state) {
+  return std::ranges::count_if(state.get_records<MetaNodeRecord>(),
+                               [](const MetaNodeRecord& node) { return !node.info.is_removed; });
+}
+
+}  // namespace
 
 MetaMembership::MetaMembership(RootState& state, RpcClient& client, Address leader_address,
                                const RootOptions& options)
@@ -145,12 +153,14 @@ Status MetaMembership::apply_removal(const RemoveMetaNodeRequest& request) {
   RIDGE_TRY(check_command_order(request.observed_epoch, found->join_epoch));
   std::vector<MetaNodeId> remaining_nodes = get_eligible_nodes();
   std::erase(remaining_nodes, found->info.id);
-  const size_t replica_count =
-      std::min<size_t>(count_placed_replicas(), get_replica_count(remaining_nodes.size()));
+  // place_replicas() also counts the evicted nodes. Removing one of those needs no further node.
+  const size_t node_count = found->is_evicted ? remaining_nodes.size() : count_member_nodes(state_) - 1;
+  const size_t replica_count = std::min<size_t>(count_placed_replicas(), get_replica_count(node_count));
   if (remaining_nodes.size() < replica_count) {
     return make_error(ErrorCode::kRefused,
-                      "removing {} would leave {} metadata nodes for {} replicas; add a node first", name,
-                      remaining_nodes.size(), replica_count);
+                      "removing {} would leave {} metadata nodes for {} replicas; add a node first, or "
+                      "remove those that are down",
+                      name, remaining_nodes.size(), replica_count);
   }
   MetaNodeRecord node = *found;
   node.info.is_removed = true;
@@ -187,9 +197,8 @@ uint32_t MetaMembership::get_replica_count(size_t node_count) const {
 }
 
 void MetaMembership::place_replicas() {
-  const size_t node_count = std::ranges::count_if(
-      state_.get_records<MetaNodeRecord>(), [](const MetaNodeRecord& node) { return !node.info.is_removed; });
-  PlacementGoal goal{get_eligible_nodes(), get_replica_count(node_count), state_.get_header().thread_count};
+  PlacementGoal goal{get_eligible_nodes(), get_replica_count(count_member_nodes(state_)),
+                     state_.get_header().thread_count};
   if (goal.eligible_nodes.empty()) return;
   std::ranges::copy_if(goal.eligible_nodes, std::back_inserter(goal.down_nodes),
                        [this](MetaNodeId id) { return !state_.get_meta_node(id).info.is_up; });

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/checksummed_file.h"
+#include "runtime/repeated_read.h"
 
 namespace ridge::storage {
 namespace {
@@ -14,7 +15,7 @@ constexpr Duration kDelayPerByte = 1us;
 
 Task<std::string> ListFile::read_payload(const TargetDirectory& directory, std::string_view name) {
   const std::string path = fmt::format("{}/{}", directory.get_path(), name);
-  Result<std::string> payload = co_await read_checksummed_file(path);
+  Result<std::string> payload = co_await repeat_failed_read([&] { return read_checksummed_file(path); });
   if (payload) co_return std::move(*payload);
   if (!payload.has_error_code(ErrorCode::kNotFound))
     spdlog::warn("ignored {}: {}", path, payload.error().message);

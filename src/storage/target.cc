@@ -5,6 +5,7 @@
 #include "cluster/connection.h"
 #include "layout/pools.h"
 #include "protocol/change_log.h"
+#include "protocol/deletion_fence.h"
 #include "protocol/receipt_authority.h"
 #include "protocol/space_messages.h"
 #include "rpc/capability.h"
@@ -176,6 +177,13 @@ class TargetService {
 
   Task<Result<EmptyReply>> delete_blobs(const Identity& /*caller*/, DeleteBlobsRequest request) {
     RIDGE_CO_TRY(co_await connection_.require_map_epoch(request.map_epoch));
+    if (const uint64_t epoch = connection_.get_map()->epoch;
+        request.map_epoch < get_minimum_deletion_epoch(epoch)) {
+      co_return make_error(ErrorCode::kRefused,
+                           "target {} has map epoch {}, and refuses a deletion with the epoch {}, which may "
+                           "be from before a restore",
+                           target_id_, epoch, request.map_epoch);
+    }
     size_t deleted_count = 0;
     for (const BlobId blob_id : request.blob_ids) {
       store_.delete_blob(blob_id);

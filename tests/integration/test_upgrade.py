@@ -138,3 +138,22 @@ def test_schema_may_only_grow(tmp_path, old_text, new_text, is_compatible):
                             capture_output=True, text=True)
     assert (result.returncode == 0) == is_compatible, result.stderr
     assert is_compatible or "raft::" in result.stderr
+
+
+def test_finalize_after_a_restore_knows_the_programs_of_running_servers(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    for name in cluster.list_nodes():
+        cluster.run_local("kill", name)
+        run_program(NEXT_RIDGE, cluster, "local", "start", cluster.directory, name)
+    cluster.run("backup", "create", tmp_path / "backup")
+    cluster.run_local("kill", "storage-0")
+    cluster.run_local("start", "storage-0")
+    cluster.run_local("wipe", "meta-0")
+    run_ridge("backup", "restore", tmp_path / "backup", "--config", cluster.directory / "node.toml",
+              "--name", "meta-0", "--data", cluster.directory / "meta-0", program=NEXT_RIDGE)
+    run_program(NEXT_RIDGE, cluster, "local", "start", cluster.directory, "meta-0")
+    cluster.run("repair", "wait", "--timeout", "2m")
+    wait_until(lambda: "storage-1" not in get_upgrade_status(NEXT_RIDGE, cluster)["older_nodes"],
+               "storage-1 has reported its version")
+    result = run_program(NEXT_RIDGE, cluster, "upgrade", "finalize", "--disconnect-clients", exit_code=1)
+    assert b"storage-0" in result.stderr

@@ -6,8 +6,10 @@ import time
 
 import pytest
 from harness import wait_until
+from known_issues import check_outcome, mark_known_issue
 
 SHARD_SHIFT = 54
+GROUP_COUNT = 9
 OLD_NAMES = ["meta-1", "meta-2"]
 # promises.md allows a loss only for disks that were copied in the last 2 s before the cut.
 MIN_COPY_AGE_S = 15
@@ -83,3 +85,64 @@ def test_draining_server_is_a_witness_if_there_is_no_other(start_cluster):
     cluster.run_local("start", *(name for name in node_names if name not in dead_names))
     wait_until(lambda: cluster.run("stat", "ridge:/directory", exit_code=None).returncode == 0,
                "the cluster serves")
+
+
+def restart_without(cluster, dead_names):
+    """Cuts the power, and starts the other nodes. It does not wait for a leader."""
+    node_names = list(cluster.list_nodes())
+    cluster.run_local("kill", *node_names)
+    return cluster.spawn("local", "start", cluster.directory,
+                         *(name for name in node_names if name not in dead_names))
+
+
+def wait_for_leaders(cluster, timeout_s):
+    """Returns false if a group has no leader after `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while time.monotonic() < deadline:
+        replicas = cluster.run_json("metadata", "replicas", exit_code=None)
+        if len({row["shard"] for row in replicas if row["role"] == "leader"}) == GROUP_COUNT:
+            return True
+        time.sleep(1)
+    return False
+
+
+@pytest.mark.slow
+def test_witnesses_confirm_logs_after_a_second_power_cut(start_cluster):
+    cluster = start_cluster("--failure-delay", "10m", storage_count=3, meta_count=6, has_trash=True)
+    time.sleep(3)  # The witnesses are recorded each second.
+    restart_without(cluster, ["meta-4"])
+    time.sleep(10)  # The groups without meta-4 recover, and their threads record new sequences.
+    restart_without(cluster, ["meta-4"])
+    assert wait_for_leaders(cluster, 120)
+
+
+@pytest.mark.slow
+@mark_known_issue("a witness whose disk returns in another directory of its server does not answer")
+def test_witnesses_answer_after_a_reorder_of_their_disks(start_cluster):
+    cluster = start_cluster("--targets", 2, "--failure-delay", "10m", storage_count=3, meta_count=5,
+                            has_trash=True)
+    cluster.run_local("down")
+    config_path = cluster.directory / "node.toml"
+    lines = [line for line in config_path.read_text().splitlines() if "storage_thread_count" not in line]
+    config_path.write_text("\n".join(["storage_thread_count = 2", *lines, ""]))
+    cluster.run_local("up")
+    time.sleep(3)
+    cluster.run_local("kill", *cluster.list_nodes())
+    for server_directory in cluster.directory.glob("storage-*"):
+        for source, destination in ("02", "10", "21"):
+            (server_directory / f"target-{source}").rename(server_directory / f"target-{destination}")
+    restart_without(cluster, ["meta-4"])
+    check_outcome(wait_for_leaders(cluster, 70), True)
+
+
+@pytest.mark.slow
+@mark_known_issue("the witnesses shrink to the storage server that failed last")
+def test_witnesses_survive_servers_that_fail_one_after_another(start_cluster):
+    cluster = start_cluster("--failure-delay", "1s", storage_count=3, meta_count=5, has_trash=True)
+    for failed_count, name in enumerate(["storage-0", "storage-1", "storage-2"], 1):
+        time.sleep(3)
+        cluster.run_local("kill", name)
+        wait_until(lambda: [row["state"] for row in cluster.run_json("server", "list")].count("failed")
+                   == failed_count, f"{name} has failed")
+    restart_without(cluster, ["meta-4", "storage-2"])
+    check_outcome(wait_for_leaders(cluster, 70), True)

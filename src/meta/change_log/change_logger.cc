@@ -8,6 +8,7 @@
 #include "meta/change_log/page_store.h"
 #include "meta/intent_locks.h"
 #include "meta/namespace/inode_allocator.h"
+#include "protocol/deletion_fence.h"
 
 namespace ridge {
 namespace {
@@ -61,8 +62,8 @@ Task<> delete_surplus_copies(ClusterConnection& connection, StoredPage page) {
     }
     RIDGE_RECORD_BRANCH("surplus copy of a change log page deleted");
     // After a failure, the next repair finds the copy again.
-    std::ignore =
-        co_await connection.call_target(target_id, DeleteBlobsRequest{std::vector(1, page.blob.blob_id)});
+    std::ignore = co_await connection.call_target(
+        target_id, DeleteBlobsRequest{std::vector(1, page.blob.blob_id), get_deletion_epoch(map->epoch)});
   }
 }
 

@@ -151,7 +151,8 @@ class Replay {
     history_.finish();
 
     PageLister lister(connection_, first_blob_id_);
-    next_sequence_ = backup_sequence_;
+    next_sequence_ = unapplied_sequence_ = backup_sequence_;
+    previous_page_sequence_ = backup_sequence_;
     fragments_.reset();
     co_await visit_pages(connection_, lister, std::bind_front(&Replay::apply_page, this));
     RIDGE_CO_TRY(page_status_);
@@ -175,11 +176,18 @@ class Replay {
     // A page without batches also ends a restore's skip of sequence numbers.
     if (page->first_sequence > next_sequence_) fragments_.reset();
     next_sequence_ = std::max(next_sequence_, page->first_sequence);
+    // The shard went back to before the backup, so these batches only share their numbers with the earlier
+    // ones. The blobs are where the later history has put them.
+    if (page->first_sequence < std::exchange(previous_page_sequence_, page->first_sequence)) {
+      unapplied_sequence_ = page->first_sequence;
+      fragments_.reset();
+    }
     uint64_t sequence = page->first_sequence;
     for (const ChangeBatch& batch : page->batches) {
       // A new leader writes the batches again that its predecessor had not erased.
-      if (sequence++ < next_sequence_) continue;
-      next_sequence_ = sequence;
+      if (sequence++ < unapplied_sequence_) continue;
+      unapplied_sequence_ = sequence;
+      next_sequence_ = std::max(next_sequence_, sequence);
       if (batch.fragment_index == 0) fragments_.emplace();
       if (!fragments_) continue;
       *fragments_ += batch.layout_fragment;
@@ -245,6 +253,8 @@ class Replay {
   PageHistory history_;
   Status page_status_;
   uint64_t next_sequence_ = 0;
+  uint64_t unapplied_sequence_ = 0;  // Below `next_sequence_` only after the shard went back in time.
+  uint64_t previous_page_sequence_ = 0;
   std::optional<std::string> fragments_;  // Empty if the first fragment is missing.
 };
 

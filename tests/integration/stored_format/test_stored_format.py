@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import random
 import re
 import shutil
@@ -212,3 +213,21 @@ def test_overflowed_usage_is_recomputed(cluster: Cluster) -> None:
     cluster.run("fsck")
     cluster.run("rm", "-r", "ridge:/sparse")
     assert all(row["used_bytes"] < 2**40 for row in cluster.run_json("quota", "list", "--owners"))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a tmpfs needs root")
+def test_node_of_0_4_0_starts_on_a_full_disk(tmp_path: Path) -> None:
+    with extract_cluster("0.4.0", tmp_path / "cluster") as old_cluster:
+        disk_directory = old_cluster.directory / "meta-0"
+        shutil.copytree(disk_directory, tmp_path / "copy")
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", disk_directory], check=True)
+        try:
+            shutil.copytree(tmp_path / "copy", disk_directory, dirs_exist_ok=True)
+            # The archive omits the reserves.
+            for thread_directory in disk_directory.glob("thread-*"):
+                (thread_directory / "start-reserve").write_bytes(bytes(8 << 20))
+            subprocess.run(["cp", "--sparse=never", "/dev/zero", disk_directory / "filler"], capture_output=True)
+            old_cluster.run_local("up")
+            assert old_cluster.run("ls", "ridge:/").stdout
+        finally:
+            subprocess.run(["umount", "--lazy", disk_directory], check=True)

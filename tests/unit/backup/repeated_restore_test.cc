@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "cluster/rebalancing.h"
 #include "meta/change_log/page_store.h"
+#include "protocol/deletion_fence.h"
 #include "unit/backup/restore_fixture.h"
 
 namespace ridge {
@@ -408,6 +409,46 @@ SIMULATION_TEST_F(SoleMetadataNode, PagesAfterAnOldDiskReplaceTheDiscardedOnes) 
   co_await expect_intact_files();
   EXPECT_EQ(co_await list_blob_ids(), blob_ids);
   EXPECT_THAT(co_await list_changes("/backups/1"), testing::ElementsAre("created /a", "created /b"));
+}
+
+SIMULATION_TEST_F(SoleMetadataNode, RestoreFollowsTheLayoutsOfADiskFromBeforeTheBackup) {
+  co_await back_up_new_files();
+  CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+  co_await sleep_for(5s);
+  SimulatedHost& host = cluster.get_host("meta-0");
+  const DiskSnapshot old_disk = host.get_disk().take_snapshot("/data");
+  for (int index = 0; index < 200; ++index) CO_ASSERT_OK(co_await put_file("/empty", ""));
+  co_await back_up("/backups/2");
+  co_await sleep_for(5s);
+  host.kill();
+  host.get_disk().restore_snapshot(old_disk);
+  cluster.start_node("meta-0");
+  co_await wait_for_restore();
+  // These layout changes have sequence numbers below that of the backup.
+  co_await convert_files({.geometry = {2, 1}});
+  CO_ASSERT_OK(co_await wait_for_resync(cluster.get_connection()));
+  co_await sleep_for(30s);
+  co_await restore({"/backups/2"});
+  co_await expect_intact_files();
+}
+
+SIMULATION_TEST_F(RepeatedRestore, TargetsRefuseTheDeletionsOfEarlierIncarnations) {
+  co_await back_up_new_files();
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    CO_ASSERT_OK(co_await cluster.get_connection().refresh_map());
+    const uint64_t former_epoch = cluster.get_connection().get_map()->epoch;
+    co_await restore({"/backups/1"});
+    CO_ASSERT_ASSIGN(const auto server, co_await ClusterConnection::connect(
+                                            cluster.get_connection_options({.role = Role::kServer})));
+    const DeleteBlobsRequest request{co_await list_blob_ids(), get_deletion_epoch(former_epoch)};
+    const std::shared_ptr<const ClusterMap> map = server->get_map();
+    for (const TargetInfo& target : map->targets) {
+      EXPECT_TRUE((co_await server->call_target(target.id, request)).has_error_code(ErrorCode::kRefused));
+      EXPECT_OK(co_await server->call_target(
+          target.id, DeleteBlobsRequest{.map_epoch = get_deletion_epoch(map->epoch)}));
+    }
+    co_await expect_intact_files();
+  }
 }
 
 SIMULATION_TEST_F(SoleMetadataNode, LaterVersionOfAPageWins) {

@@ -360,6 +360,63 @@ TEST(RaftNode, ForcedSoleVoterRebuildsTheGroup) {
   EXPECT_EQ(group.get_node(5).get_log().get_latest_configuration(), expected);
 }
 
+void change_voters(TestGroup& group, std::initializer_list<uint32_t> numbers) {
+  group.desired = {.epoch = group.desired.epoch + 1};
+  for (const uint32_t number : numbers) group.desired.voters.push_back(TestGroup::make_member(number));
+  group.run_ticks(60);
+}
+
+// Gives node 1 `old_disk` during a restart of all three nodes. It hears of the others before its first tick.
+void expect_recovery_from_old_disk(TestGroup& group, const TestGroup::Disk& old_disk) {
+  const uint64_t index = commit_entry(group);
+  group.run_ticks(2);
+  group.get_disk(1) = old_disk;
+  for (uint32_t number = 1; number <= 3; ++number) group.restart_node(number);
+  group.run_ticks(100);
+  ASSERT_NE(group.find_leader(), 0) << group.describe_nodes();
+  EXPECT_GT(commit_entry(group), index);
+  EXPECT_EQ(group.get_node(1).get_log().get_latest_configuration().voters, group.desired.voters);
+}
+
+TEST(RaftNode, DiskFromBeforeTheGrowthYields) {
+  TestGroup group = start_group(1, 2);
+  TestGroup::Disk old_disk = group.get_disk(1);
+  change_voters(group, {1, 2, 3});
+  old_disk.log.term += 100;  // As after many restarts.
+  expect_recovery_from_old_disk(group, old_disk);
+}
+
+TEST(RaftNode, DiskFromDuringTheGrowthYields) {
+  TestGroup group = start_group(1, 2);
+  group.paused_nodes = {2, 3};
+  change_voters(group, {1, 2, 3});
+  const TestGroup::Disk old_disk = group.get_disk(1);
+  group.paused_nodes.clear();
+  group.run_ticks(60);
+  expect_recovery_from_old_disk(group, old_disk);
+}
+
+TEST(RaftNode, DiskFromBetweenAShrinkAndAGrowthYields) {
+  TestGroup group = start_group(3);
+  change_voters(group, {1});
+  const TestGroup::Disk old_disk = group.get_disk(1);
+  change_voters(group, {1, 2, 3});
+  expect_recovery_from_old_disk(group, old_disk);
+}
+
+TEST(RaftNode, SoleVoterRemovesAMemberThatMissedTheShrink) {
+  TestGroup group = start_group(1, 2);
+  change_voters(group, {1, 2, 3});
+  group.paused_nodes = {3};
+  change_voters(group, {1});
+  const uint64_t term = group.get_node(1).get_term();
+  group.paused_nodes.clear();
+  group.run_ticks(60);
+  EXPECT_FALSE(group.get_node(3).has_state());
+  EXPECT_EQ(group.find_leader(), 1);
+  EXPECT_EQ(group.get_node(1).get_term(), term);
+}
+
 TEST(RaftNode, ReplacesEveryVoter) {
   TestGroup group = start_group(3, 3);
   const uint64_t index = commit_entry(group);

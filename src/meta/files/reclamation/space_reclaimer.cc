@@ -4,6 +4,7 @@
 
 #include "base/simulation_hooks.h"
 #include "meta/files/file_edit.h"
+#include "protocol/deletion_fence.h"
 
 namespace ridge {
 namespace {
@@ -128,6 +129,7 @@ Task<> SpaceReclaimer::delete_target_blobs(TargetId target_id, DeleteBlobsReques
   // A failed target that returns compares all of its blobs with their grants.
   if (target != nullptr && target->state == TargetState::kFailed) co_return;
   if (target != nullptr && target->state == TargetState::kUp && !silent_target_ids_.contains(target_id)) {
+    request.map_epoch = std::max(request.map_epoch, get_deletion_epoch(state_.shard.get_map().epoch));
     if (co_await state_.connection.call_target(target_id, request)) co_return;
     silent_target_ids_.insert(target_id);
   }

@@ -1,0 +1,169 @@
+"""Metadata nodes return with old disks, or at other addresses."""
+
+import os
+import re
+import shutil
+import subprocess
+
+import pytest
+from harness import run_ridge, wait_until
+from known_issues import check_outcome, mark_known_issue
+
+PATHS = [f"/directory-{index}/file" for index in range(8)]
+
+
+def read_log(cluster, name):
+    return (cluster.directory / f"logs/{name}.log").read_text()
+
+
+def copy_disk(cluster, name, copy_directory):
+    cluster.run_local("kill", name)
+    shutil.copytree(cluster.directory / name, copy_directory / name)
+    cluster.run_local("start", name)
+    cluster.run("metadata", "wait")
+
+
+def replace_disk(cluster, name, copy_directory):
+    shutil.rmtree(cluster.directory / name)
+    shutil.move(copy_directory / name, cluster.directory / name)
+
+
+def spawn_meta_node(cluster, name, *options):
+    with (cluster.directory / f"logs/{name}.log").open("a") as log:
+        return cluster.spawn("meta", "--config", cluster.directory / "node.toml", "--name", name,
+                             "--data", cluster.directory / name, *options, stderr=log)
+
+
+def get_meta_address(cluster, name):
+    return next(node["address"] for node in cluster.run_json("metadata", "list") if node["name"] == name)
+
+
+def grow_after_disk_copy(start_cluster, copy_directory):
+    """Leaves three stopped metadata nodes, of which meta-0 has its disk from before the others joined."""
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    for path in PATHS:
+        cluster.run("mkdir", f"ridge:{os.path.dirname(path)}")
+        cluster.write_file(path, b"old contents")
+    copy_disk(cluster, "meta-0", copy_directory)
+    cluster.run_local("up", "--meta", 3)
+    cluster.run("metadata", "wait")
+    for path in PATHS:
+        cluster.write_file(path, b"new contents")
+    cluster.run_local("kill", "meta-0", "meta-1", "meta-2")
+    replace_disk(cluster, "meta-0", copy_directory)
+    return cluster
+
+
+def assert_new_contents(cluster):
+    assert [cluster.read_file(path) for path in PATHS] == [b"new contents"] * len(PATHS)
+    cluster.run("metadata", "wait")
+    assert all("has deleted its replica" not in read_log(cluster, name) for name in ("meta-1", "meta-2"))
+
+
+def test_disk_from_before_the_growth_starts_last(start_cluster, tmp_path):
+    cluster = grow_after_disk_copy(start_cluster, tmp_path)
+    spawn_meta_node(cluster, "meta-1")
+    spawn_meta_node(cluster, "meta-2")
+    spawn_meta_node(cluster, "meta-0")
+    assert_new_contents(cluster)
+
+
+def test_disk_from_before_the_growth_starts_first(start_cluster, tmp_path):
+    cluster = grow_after_disk_copy(start_cluster, tmp_path)
+    log_offset = len(read_log(cluster, "meta-0"))
+    spawn_meta_node(cluster, "meta-0")
+    wait_until(lambda: re.search("leading in term|waits for", read_log(cluster, "meta-0")[log_offset:]),
+               "meta-0 leads or waits")
+    assert "leading in term" not in read_log(cluster, "meta-0")[log_offset:]
+    spawn_meta_node(cluster, "meta-1")
+    spawn_meta_node(cluster, "meta-2")
+    assert_new_contents(cluster)
+
+
+def test_stopped_cluster_grows(start_cluster):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    cluster.write_file("/file", b"contents")
+    cluster.run_local("down")
+    cluster.run_local("up", "--meta", 3)
+    cluster.run("metadata", "wait")
+    assert {replica["voter_count"] for replica in cluster.run_json("metadata", "replicas")} == {3}
+    assert cluster.read_file("/file") == b"contents"
+
+
+def test_disk_moves_to_another_address_during_a_power_cut(start_cluster):
+    cluster = start_cluster(storage_count=1, meta_count=3, has_trash=True)
+    cluster.write_file("/file", b"contents")
+    old_address = get_meta_address(cluster, "meta-2")
+    new_address = f"{old_address.split(':')[0]}:19000"
+    cluster.run_local("kill", "meta-0", "meta-1", "meta-2")
+    for path in (cluster.config_path, cluster.directory / "node.toml"):
+        path.write_text(path.read_text().replace(old_address, new_address))
+    for name in ("meta-0", "meta-1", "meta-2"):
+        spawn_meta_node(cluster, name)
+    assert cluster.read_file("/file") == b"contents"
+    wait_until(lambda: get_meta_address(cluster, "meta-2") == new_address, "the map has the new address")
+    cluster.run("metadata", "wait")
+
+
+def test_removal_counts_the_replicas_of_a_node_that_is_down(start_cluster):
+    cluster = start_cluster("--failure-delay", "1s", storage_count=1, meta_count=6, has_trash=True)
+    cluster.run_local("kill", "meta-5")
+    wait_until(lambda: next(node["replica_count"] for node in cluster.run_json("metadata", "list")
+                            if node["name"] == "meta-5") == 0, "meta-5 has no replicas")
+    assert b"4 metadata nodes for 5 replicas" in cluster.run("metadata", "remove", "meta-4", exit_code=1).stderr
+    for name in ("meta-5", "meta-4"):
+        cluster.run("metadata", "remove", name)
+    cluster.run_local("kill", "meta-4")
+    cluster.run("metadata", "wait")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a tmpfs needs root")
+def test_restore_fails_on_a_full_disk(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    mount_point = cluster.mount()
+    for index in range(100):
+        (mount_point / str(index)).touch()
+        os.setxattr(mount_point / str(index), "user.padding", os.urandom(60_000))
+    cluster.run("backup", "create", tmp_path / "backup")
+    cluster.run_local("kill", "meta-0")
+    disk_directory = tmp_path / "disk"
+    disk_directory.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "tmpfs", disk_directory], check=True)
+    try:
+        result = run_ridge("backup", "restore", tmp_path / "backup", "--config", cluster.directory / "node.toml",
+                           "--name", "meta-0", "--data", disk_directory / "meta-0", exit_code=1)
+    finally:
+        subprocess.run(["umount", "--lazy", disk_directory], check=True)
+    assert b"No space left on device" in result.stderr
+
+
+@mark_known_issue("a metadata node refuses a new address while the earlier one still reaches it")
+def test_node_takes_a_second_name_of_its_address(start_cluster):
+    cluster = start_cluster(storage_count=1, meta_count=3, has_trash=True)
+    host, port = get_meta_address(cluster, "meta-2").split(":")
+    new_address = f"[::ffff:{host}]:{port}"
+    cluster.run_local("kill", "meta-2")
+    process = spawn_meta_node(cluster, "meta-2", "--listen-host", host, "--address", new_address)
+    wait_until(lambda: process.poll() is not None or get_meta_address(cluster, "meta-2") == new_address,
+               "meta-2 has exited or registered")
+    check_outcome(process.poll(), None)
+
+
+@pytest.mark.slow
+@mark_known_issue("two disks from before the fifth metadata node stop the root group")
+def test_two_disks_from_before_the_fifth_node(start_cluster, tmp_path):
+    cluster = start_cluster("--failure-delay", "10m", storage_count=3, meta_count=4, has_trash=True)
+    names = {f"meta-{index}" for index in range(4)}
+    root_names = {row["node"] for row in cluster.run_json("metadata", "replicas") if row["shard"] == 0}
+    old_names = [min(root_names), min(names - root_names)]
+    for name in old_names:
+        copy_disk(cluster, name, tmp_path)
+    cluster.run_local("up", "--meta", 5)
+    cluster.run("metadata", "wait")
+    cluster.write_file("/file", b"contents")
+    cluster.run_local("kill", *names, "meta-4")
+    for name in old_names:
+        replace_disk(cluster, name, tmp_path)
+    for name in (*names, "meta-4"):
+        spawn_meta_node(cluster, name)
+    check_outcome(cluster.run("metadata", "wait", "--timeout", "90s", exit_code=None).returncode, 0)
