@@ -1,3 +1,5 @@
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <sys/xattr.h>
 
@@ -255,6 +257,8 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
   if ((change.modification_time || change.mode || change.group_id) && !change.size)
     co_await context.page_cache.write_back_pages(inode_id);
   const auto tracking = context.page_cache.track_locked_request(inode_id);
+  co_await request.begin_file_change(inode_id);
+  RIDGE_CO_TRY(request.check_not_abandoned());
   ForcedSizeTracker::Scope scope(context.page_cache.get_forced_sizes(), inode_id);
   const OwnerWatcher::Setattr setattr{request.get_node_id(), request.get_thread_id(),
                                       request.get_directory_record_count(),
@@ -389,6 +393,13 @@ Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string nam
     QueryService& queries = request.get_context().queries;
     reply_with_xattr_bytes(
         request, queries.open_channel(inode_id, request.get_user_id(), request.get_thread_id()), capacity);
+    co_return {};
+  }
+  uint32_t shard = 0;
+  if (absl::string_view argument = name;
+      absl::ConsumePrefix(&argument, kInheritanceQueryPrefix) && absl::SimpleAtoi(argument, &shard)) {
+    RIDGE_CO_TRY(co_await request.get_context().update_inherited_locks(ShardId{shard}));
+    reply_with_xattr_bytes(request, "", capacity);
     co_return {};
   }
   if (name.starts_with(kQueryPrefix) || name == kLocationQuery) {
