@@ -365,7 +365,8 @@ Task<Status> run_meta_thread(const MetaNodeOptions& options, const MetaDirectory
     spdlog::error("metadata thread {} stops and recovers: {}", thread_index, status.error().message);
     const bool is_corrupt = status.has_error_code(ErrorCode::kCorrupt);
     // One wrong read must not discard the data.
-    if (is_corrupt && (std::exchange(store ? has_damaged_run : has_damaged_opening, true) || is_damage_proven)) {
+    if (is_corrupt &&
+        (std::exchange(store ? has_damaged_run : has_damaged_opening, true) || is_damage_proven)) {
       co_await mark_thread_damaged(options, thread_index, status.error().message);
       has_damaged_opening = has_damaged_run = should_verify_store = false;
     } else {

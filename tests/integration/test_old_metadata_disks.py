@@ -110,7 +110,8 @@ def test_removal_counts_the_replicas_of_a_node_that_is_down(start_cluster):
     cluster.run_local("kill", "meta-5")
     wait_until(lambda: next(node["replica_count"] for node in cluster.run_json("metadata", "list")
                             if node["name"] == "meta-5") == 0, "meta-5 has no replicas")
-    assert b"4 metadata nodes for 5 replicas" in cluster.run("metadata", "remove", "meta-4", exit_code=1).stderr
+    result = cluster.run("metadata", "remove", "meta-4", exit_code=1)
+    assert b"4 metadata nodes for 5 replicas" in result.stderr
     for name in ("meta-5", "meta-4"):
         cluster.run("metadata", "remove", name)
     cluster.run_local("kill", "meta-4")
@@ -130,8 +131,9 @@ def test_restore_fails_on_a_full_disk(start_cluster, tmp_path):
     disk_directory.mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "tmpfs", disk_directory], check=True)
     try:
-        result = run_ridge("backup", "restore", tmp_path / "backup", "--config", cluster.directory / "node.toml",
-                           "--name", "meta-0", "--data", disk_directory / "meta-0", exit_code=1)
+        result = run_ridge("backup", "restore", tmp_path / "backup", "--name", "meta-0",
+                           "--config", cluster.directory / "node.toml",
+                           "--data", disk_directory / "meta-0", exit_code=1)
     finally:
         subprocess.run(["umount", "--lazy", disk_directory], check=True)
     assert b"No space left on device" in result.stderr

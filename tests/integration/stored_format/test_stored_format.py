@@ -226,7 +226,8 @@ def test_node_of_0_4_0_starts_on_a_full_disk(tmp_path: Path) -> None:
             # The archive omits the reserves.
             for thread_directory in disk_directory.glob("thread-*"):
                 (thread_directory / "start-reserve").write_bytes(bytes(8 << 20))
-            subprocess.run(["cp", "--sparse=never", "/dev/zero", disk_directory / "filler"], capture_output=True)
+            subprocess.run(["cp", "--sparse=never", "/dev/zero", disk_directory / "filler"],
+                           capture_output=True)
             old_cluster.run_local("up")
             assert old_cluster.run("ls", "ridge:/").stdout
         finally:
