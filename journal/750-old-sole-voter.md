@@ -20,6 +20,8 @@ So a group that never grew waits for a majority of the configured nodes.
 **Cost.** A single node whose `meta` lists nodes that do not run yet waits for them after a restart.
 
 **What stays.** If `meta` on the first node was not extended, or the disk is from between a shrink and a second growth, it serves until another member reaches it.
+Its root group meanwhile refuses the other nodes, which exit and must be started again. Delaying that exit by 1 s made it worse: in 8 of 10 simulated seeds the cluster did not
+become ready, and in the one examined they exited between the deletion of an old replica and its snapshot.
 A program of 0.5.0 on the old disk sends no configuration, and is obeyed as before.
 
 `specs/restart.pml` with `GROWTH` has 3.2 million states. It assumes that the old disk is recognized, and checks that the group may count it as one with an empty log.

@@ -27,7 +27,6 @@ namespace {
 // Of each of the two verifications that must fail.
 constexpr Duration kMaxReadErrorTime = 30s;
 constexpr Duration kMaxLeaderWait = 1s;
-constexpr Duration kRefusedExitDelay = 1s;
 // Two reports of damage within this time of serving confirm each other.
 constexpr Duration kDamageConfirmationTime = 1h;
 
@@ -110,10 +109,7 @@ class MetaThread {
     TaskGroup tasks;
     tasks.spawn(follow_replica_lists());
     if (thread_index_ == 0) {
-      const Status status = co_await register_node();
-      // The root group may be an old sole voter, which the handshakes of this node's replicas will stop.
-      if (status.has_error_code(ErrorCode::kRefused)) co_await sleep_for(kRefusedExitDelay);
-      RIDGE_CO_TRY(status);
+      RIDGE_CO_TRY(co_await register_node());
       tasks.spawn(repeat_registration());
     }
     co_await tasks.join();

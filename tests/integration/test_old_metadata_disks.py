@@ -169,3 +169,12 @@ def test_two_disks_from_before_the_fifth_node(start_cluster, tmp_path):
     for name in (*names, "meta-4"):
         spawn_meta_node(cluster, name)
     check_outcome(cluster.run("metadata", "wait", "--timeout", "90s", exit_code=None).returncode, 0)
+
+
+@mark_known_issue("a disk from before the growth serves old contents if `meta` lists no other node")
+def test_disk_from_before_the_growth_with_its_old_configuration(start_cluster, tmp_path):
+    cluster = grow_after_disk_copy(start_cluster, tmp_path)
+    config_path = cluster.directory / "node.toml"
+    config_path.write_text(re.sub(r'(?m)^(meta = \["[^"]*").*$', r"\1]", config_path.read_text()))
+    spawn_meta_node(cluster, "meta-0")
+    check_outcome(cluster.run("cat", f"ridge:{PATHS[0]}", exit_code=None).stdout == b"old contents", False)

@@ -38,10 +38,12 @@ struct OldSoleVoter : ClusterFixture {
     cluster->start_node("meta-0");
     co_await sleep_for(old_disk_lead);
     for (const std::string& name : names) cluster->start_node(name);
-    co_await sleep_for(20s);
-    // While it led, its root group may have refused the others. Their supervisors start them again.
-    for (const std::string& name : names) {
-      if (!is_growth_configured && cluster->take_exit_error(name)) cluster->start_node(name);
+    // While it leads, its root group refuses the others. Their supervisors start them again.
+    for (int round = 0; round < 20; ++round) {
+      co_await sleep_for(5s);
+      for (const std::string& name : names) {
+        if (!is_growth_configured && cluster->take_exit_error(name)) cluster->start_node(name);
+      }
     }
     CO_ASSERT_OK(co_await cluster->wait_until_ready());
     CO_ASSERT_ASSIGN(client, co_await connect_client());
