@@ -139,7 +139,8 @@ def test_restore_fails_on_a_full_disk(start_cluster, tmp_path):
     assert b"No space left on device" in result.stderr
 
 
-@mark_known_issue("a metadata node refuses a new address while the earlier one still reaches it")
+@mark_known_issue("a metadata node refuses a new address while the earlier one still reaches it",
+                  is_deterministic=False)
 def test_node_takes_a_second_name_of_its_address(start_cluster):
     cluster = start_cluster(storage_count=1, meta_count=3, has_trash=True)
     host, port = get_meta_address(cluster, "meta-2").split(":")
