@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import errno
 import io
 import os
@@ -79,8 +80,12 @@ class RawFile(io.RawIOBase):
         if self._is_unnamed and not self.mode.startswith("w"):
             raise ValueError(f"mode {mode!r} is not supported in a transaction")
         client = get_client(fs.settings)
+        self._replaced_handle: _binding.File | None = None
         if self._is_unnamed:
             self._handle = client.open_unnamed(encode_path(path))
+            # An open file does not expire, so a rollback finds it. It may be missing or unreadable.
+            with contextlib.suppress(OSError):
+                self._replaced_handle = client.open(encode_path(path), os.O_RDONLY)
         else:
             self._handle = client.open(encode_path(path), self._flags)
         self._process_id = os.getpid()
@@ -221,6 +226,8 @@ class RawFile(io.RawIOBase):
             self._is_open = False
             if self._inode is None or self._process_id == self._get_process_id():
                 self._file.close()
+            if self._replaced_handle is not None:
+                self._replaced_handle.close()
 
     def _dealloc_warn(self, source: object) -> None:
         """The io module's wrappers call this before their finalizer closes the file, which drops errors."""
