@@ -109,12 +109,22 @@ void LifecycleIndex::put_table(Transaction& transaction, LifecycleRuleTable tabl
   table_ = std::move(table);
   derive_settings();
   // Their entries may be too late for a shorter rule.
-  queued_group_ids_.clear();
+  forget_queued_groups();
+}
+
+void LifecycleIndex::forget_queued_groups() {
+  queued_groups_.clear();
+  reset_time_ = get_time();
+}
+
+TimePoint LifecycleIndex::begin_update(InodeGroupId group_id) {
+  const auto entry = queued_groups_.extract(group_id);
+  return entry ? entry.mapped() : reset_time_;
 }
 
 void LifecycleIndex::queue_group(InodeGroupId group_id) {
-  if (queued_group_ids_.size() >= kMaxQueuedGroupCount) queued_group_ids_.clear();
-  if (queued_group_ids_.insert(group_id).second) changed_group_ids_.push_back(group_id);
+  if (queued_groups_.size() >= kMaxQueuedGroupCount) forget_queued_groups();
+  if (queued_groups_.insert_or_assign(group_id, get_time()).second) changed_group_ids_.push_back(group_id);
 }
 
 std::optional<LifecycleQueueEntry> LifecycleIndex::find_next_entry(Transaction& transaction,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
@@ -82,8 +83,9 @@ class LifecycleIndex {
 
   // Adds the group to LifecycleQueue::kChanges with the next log entry.
   void queue_group(InodeGroupId group_id);
-  // Call it before the group's inodes are read. A later change queues it again.
-  void begin_update(InodeGroupId group_id) { queued_group_ids_.erase(group_id); }
+  // Call it before the group's inodes are read. A later change queues it again. Returns a time that is not
+  // before the group's last change.
+  TimePoint begin_update(InodeGroupId group_id);
   // Returns the first entry from `cursor` on. A new entry is later than get_run_time().
   static std::optional<LifecycleQueueEntry> find_next_entry(Transaction& transaction, LifecycleQueue queue,
                                                             LifecycleQueueEntry cursor);
@@ -114,6 +116,7 @@ class LifecycleIndex {
 
  private:
   void derive_settings();
+  void forget_queued_groups();
   void count_files(const LifecycleGroup& group, int sign);
   void flush(Transaction& transaction);
 
@@ -121,7 +124,9 @@ class LifecycleIndex {
   State state_;
   Duration batch_delay_{};
   FileUseTable uses_;
-  absl::flat_hash_set<InodeGroupId> queued_group_ids_;     // Some of those in LifecycleQueue::kChanges.
+  // Some of the groups in LifecycleQueue::kChanges, with the time of their last change.
+  absl::flat_hash_map<InodeGroupId, TimePoint> queued_groups_;
+  TimePoint reset_time_ = get_time();                      // When `queued_groups_` was last emptied.
   std::vector<InodeGroupId> changed_group_ids_;            // Their entries are not written yet.
   absl::btree_map<uint64_t, LifecycleProgress> progress_;  // Of each rule, by id.
   absl::btree_set<uint64_t> changed_rule_ids_;

@@ -29,7 +29,11 @@ class RuleResolver {
 
   // Each step is at most kCacheLifetime old. The path is empty if the directory no longer exists.
   Task<Result<ResolvedPath>> find_cached_path(InodeId directory_id);
-  // The same without the cache.
+  // Makes later calls of find_cached_path() read each step at `time` or later.
+  void discard_paths_before(TimePoint time) {
+    if (cache_end_time_ <= time + kCacheLifetime) cache_end_time_ = TimePoint::min();
+  }
+  // Like find_cached_path(), without the cache.
   Task<Result<DirectoryPath>> find_path(InodeId directory_id);
   // Returns the rule of the innermost directory that has one, or null. It is valid until the caller suspends.
   const LifecycleRule* find_rule(const DirectoryPath& path) const;

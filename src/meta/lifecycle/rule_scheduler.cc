@@ -205,7 +205,8 @@ Task<> RuleScheduler::dispatch_groups(LifecycleQueue queue) {
 Task<> RuleScheduler::visit_group(LifecycleQueue queue, LifecycleQueueEntry entry,
                                   absl::flat_hash_set<InodeGroupId>& running_ids) {
   if (queue == LifecycleQueue::kChanges) {
-    index_.begin_update(entry.group_id);
+    // A change that found the group queued, such as the move of an ancestor, has had no batch delay.
+    resolver_.discard_paths_before(index_.begin_update(entry.group_id));
     co_await update_group(entry.group_id, queue);
     LifecycleIndex::erase_entry(*BackgroundTransaction(leadership_), queue, entry);
     co_return;

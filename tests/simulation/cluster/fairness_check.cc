@@ -209,7 +209,8 @@ class FairnessCheck {
     cluster_.get_host("storage-0").get_disk().set_conditions({});
   }
 
-  // Only the paced routine pass finds the blobs of a draining server.
+  // The paced routine pass must find the blobs of a draining server, before the final search of the wait
+  // does.
   Task<> check_drain() {
     ClusterConnection& connection = cluster_.get_connection();
     cluster_.start_node("storage-1");
@@ -217,6 +218,8 @@ class FairnessCheck {
     CO_ASSERT_OK(
         co_await send_operator_command(connection, ChangeServerRequest{"storage-0", ServerAction::kDrain}));
     CO_ASSERT_OK(co_await wait_for_repair(connection, {.deadline = get_time() + 60s}));
+    EXPECT_FALSE(get_hooks().counters.contains("branch: blob on a draining target found by a wait"))
+        << "blob left on a drained server by the routine pass";
     cluster_.wipe_node("storage-0");
     const auto contents = co_await clients_.front()->get_file({}, Link{kRootInode, "small-0"});
     EXPECT_TRUE(contents.has_value()) << "blob left on a drained server";
