@@ -273,8 +273,8 @@ SIMULATION_TEST_F(Resync, WritersStoreTinyCopiesAlsoOnSlowDisks) {
   for (int round = 0; round < 20; ++round)
     co_await put_files(40, 1000, kTwoMirrors, fmt::format("{}-", round));
   const ShardStatus status = co_await get_counters();
-  EXPECT_LT(status.counts.stale_file_count + status.statistics.completed_task_count,
-            status.counts.file_count / 4);
+  // The writer learns the state of the disks during the first two rounds.
+  EXPECT_LT(status.counts.stale_file_count + status.statistics.completed_task_count, 3 * 40);
 }
 
 SIMULATION_TEST_F(Resync, ALongBacklogSlowsWritersUnlessPaused) {
