@@ -34,6 +34,7 @@ def list_servers(cluster, path):
 
 
 def save_in_background(cluster, writer, size):
+    assert run_statement(writer, "pass") == "ok"  # The writer has now created the file.
     generation = cluster.get_layout("/file")["data_generation"]
     assert run_statement(writer, f"os.pwrite(descriptor, b'x' * {size}, 0)") == "ok"
     wait_until(lambda: cluster.get_layout("/file")["data_generation"] > generation, "the save ends")
@@ -117,7 +118,6 @@ def test_immediate_sync_replaces_a_copy_on_a_silent_server(start_cluster, call, 
     cluster = start_cluster(storage_count=8)
     cluster.run("policy", "set", "ridge:/", "-N", 2, "--sync", "immediate")
     with start_python(WRITER_SOURCE, cluster.mount() / "file") as writer:
-        assert run_statement(writer, "pass") == "ok"
         # Resync then folds the two layers, so the bytes move.
         for size in (1_000_000, 500_000):
             save_in_background(cluster, writer, size)

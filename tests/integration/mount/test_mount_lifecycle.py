@@ -168,7 +168,10 @@ def test_signal_ends_a_wait_for_a_paused_cluster(start_cluster: StartCluster, si
     cluster = start_cluster(storage_count=1)
     path = cluster.mount() / "file"
     cluster.run_local("pause", "meta-0")
-    with start_python("import os, sys; os.stat(sys.argv[1])", path) as process:
+    # A background job of a shell inherits an ignored SIGINT.
+    source = ("import os, signal, sys\nsignal.signal(signal.SIGINT, signal.default_int_handler)\n"
+              "os.stat(sys.argv[1])")
+    with start_python(source, path) as process:
         wait_for_blocked_request(process)
         process.send_signal(signal_number)
         # Without the interruption the call would fail only after the shard timeout of 60 s.

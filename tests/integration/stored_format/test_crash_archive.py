@@ -136,9 +136,14 @@ def test_displaced_blob_returns_to_its_pool(cluster: Cluster) -> None:
 
 
 @select_scenarios("tree_job", releases=("0.5.0",))
-def test_tree_job_is_completed(cluster: Cluster) -> None:
+def test_tree_job_stays_stopped_and_can_be_repeated(cluster: Cluster) -> None:
     mount_point = recover_cluster(cluster)
-    wait_until(lambda: os.listdir(mount_point) == ["stable"], "the tree is removed")
+    (mount_point / "tree/later").touch()
+    expected_paths = sorted(mount_point.glob("tree/**/*"))
+    check_cluster(cluster)
+    assert sorted(mount_point.glob("tree/**/*")) == expected_paths
+    cluster.run("rm", "-r", "ridge:/tree")
+    assert os.listdir(mount_point) == ["stable"]
     check_cluster(cluster)
 
 
