@@ -8,6 +8,8 @@
 #include "layout/copy_plan.h"
 #include "layout/domain_assignment.h"
 #include "layout/health.h"
+#include "layout/merge_rule.h"
+#include "layout/overlap.h"
 #include "meta/files/file_edit.h"
 
 namespace ridge {
@@ -80,6 +82,12 @@ bool has_unprotected_candidate(const std::optional<ChunkSnapshot>& snapshot) {
          !snapshot->chunk.candidate_copies.empty();
 }
 
+// The plan for a lost chunk writes no copies, so it has the blobs of snapshots already.
+bool needs_snapshot_repair(const std::optional<ChunkSnapshot>& snapshot) {
+  return snapshot && snapshot->chunk.flags.needs_repair && !snapshot->chunk.flags.is_lost &&
+         !(snapshot->chunk.retained_copies.empty() && snapshot->chunk.candidate_copies.empty());
+}
+
 uint64_t count_replaced_bytes(const Chunk& chunk, const ResyncResult& result) {
   if (result.replacements.empty()) return 0;
   uint64_t byte_count = 0;
@@ -116,11 +124,31 @@ Status check_destinations(FileState& state, Transaction& transaction, std::span<
   return state.late_blobs.check_new_blobs(blobs);
 }
 
+// A target that has reported a change since `request_map` may have the blob again. The reconciliation for
+// that change decides, and it may be over.
+void discard_outdated_missing_blobs(ResyncResult& result, const Chunk& chunk, const ClusterMap& request_map,
+                                    const ClusterMap& map) {
+  if (result.missing_blob_ids.empty() || RIDGE_IS_BUG_PLANTED("late-result-marks-blob-missing")) return;
+  visit_blobs(chunk, [&](const BlobRef& blob) {
+    const TargetInfo* target = request_map.find_target(blob.target_id);
+    if (target != nullptr && target->reconcile_sequence != map.find_target(target->id)->reconcile_sequence)
+      std::erase(result.missing_blob_ids, blob.blob_id);
+  });
+}
+
 // False for necessary work that has no placement with the chunk's fault tolerance, and while writers wait.
-bool must_keep_fault_tolerance(const ResyncChunkRequest& request, const ResyncScope& scope,
-                               const ClusterMap& map) {
-  if (scope.should_fold) return false;
-  if (request.plan.destination) return true;
+bool must_keep_fault_tolerance(const FileLayout& layout, const ResyncChunkRequest& request,
+                               const ResyncScope& scope, const ClusterMap& map) {
+  // A result without new bytes has no request.
+  if (scope.should_fold || request.plan.empty() || RIDGE_IS_BUG_PLANTED("resync-ignores-fault-tolerance"))
+    return false;
+  // The targets may have filled up since the plan, so that no assignment is left.
+  const Chunk& chunk = request.chunk;
+  const bool is_optional_merge = request.plan.replaced_blob_ids.empty() && !chunk.flags.needs_repair &&
+                                 scope.evacuated_target_ids.empty() && !is_chunk_stale(layout, chunk) &&
+                                 !is_merge_urgent(get_current_copy(chunk)) &&
+                                 !violates_placement_rule(layout, chunk, map);
+  if (request.plan.destination || is_optional_merge) return true;
   const std::optional<DomainAssignment> assignment =
       assign_domains(request.chunk, request.plan, map, request.mirror_pools, request.excluded_target_ids);
   return assignment && assignment->keeps_fault_tolerance;
@@ -239,7 +267,7 @@ ChunkResyncer::Attempt ChunkResyncer::commit_result(const ChunkAssignment& task,
   const std::vector<BlobId> missing_blob_ids = reply.result.missing_blob_ids;
   const Result<bool> is_accepted = edit.get_editor().apply_resync(
       snapshot, task.scope, std::move(reply.result),
-      [&] { return must_keep_fault_tolerance(request, task.scope, state_.shard.get_map()); });
+      [&] { return must_keep_fault_tolerance(snapshot, request, task.scope, state_.shard.get_map()); });
   if (!is_accepted) {
     attempt.failure = make_retry(is_accepted.error());
     if (!missing_blob_ids.empty()) edit.get_editor().recheck_chunk(task.index, missing_blob_ids);
@@ -289,7 +317,8 @@ Task<ChunkResyncer::Attempt> ChunkResyncer::run_plan(const ChunkAssignment& task
     size = measure_plan(snapshot.chunk, plan);
   }
 
-  ResyncChunkRequest request{.map_epoch = state_.shard.get_map().epoch,
+  const std::shared_ptr<const ClusterMap> request_map = state_.connection.get_map();
+  ResyncChunkRequest request{.map_epoch = request_map->epoch,
                              .chunk = std::move(snapshot.chunk),
                              .plan = std::move(plan),
                              .excluded_target_ids = task.excluded_target_ids,
@@ -310,6 +339,7 @@ Task<ChunkResyncer::Attempt> ChunkResyncer::run_plan(const ChunkAssignment& task
   co_await state_.leadership.wait_for_capacity();
   const bool awaits_space = !reply->failure_reason.empty() && reply->failure_code == ErrorCode::kBusy &&
                             is_merge(request.chunk, request.plan);
+  discard_outdated_missing_blobs(reply->result, request.chunk, *request_map, state_.shard.get_map());
   Attempt attempt = commit_result(task, snapshot.layout, request, std::move(*reply), outcome);
   // The slot holds back the next merges until deletions have freed space.
   if (awaits_space) co_await sleep_for(kMergeRetryDelay);
@@ -346,6 +376,23 @@ Task<ChunkOutcome> ChunkResyncer::resync_chunk(ChunkAssignment task, std::option
   }
   const ChunkLock lock(*this, {task.inode_id, task.index});
   if (!snapshot) snapshot = read_snapshot(task.inode_id, task.index);
+  const bool is_repair = snapshot && snapshot->chunk.flags.needs_repair;
+  ChunkOutcome outcome = co_await run_attempts(task, std::move(snapshot));
+  if (!is_repair || outcome.is_file_dequeued || !is_whole_scope(task.scope) || task.scope.should_fold ||
+      task.scope.is_move() || RIDGE_IS_BUG_PLANTED("repair-waits-for-snapshot-release"))
+    co_return outcome;
+
+  // A plan that writes copies omits the blobs of snapshots, and writers can keep the chunk stale without end.
+  snapshot = read_snapshot(task.inode_id, task.index);
+  if (!needs_snapshot_repair(snapshot)) co_return outcome;
+  task.scope.is_repair_only = true;
+  ChunkOutcome repair_outcome = co_await run_attempts(task, std::move(snapshot));
+  if (outcome.failure) repair_outcome.failure = std::move(outcome.failure);
+  co_return repair_outcome;
+}
+
+Task<ChunkOutcome> ChunkResyncer::run_attempts(const ChunkAssignment& task,
+                                               std::optional<ChunkSnapshot> snapshot) {
   if (is_whole_scope(task.scope) && has_unprotected_candidate(snapshot)) {
     co_await protect_candidate(task);
     snapshot = read_snapshot(task.inode_id, task.index);
