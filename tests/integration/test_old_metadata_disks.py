@@ -146,6 +146,8 @@ def test_node_takes_a_second_name_of_its_address(start_cluster):
     host, port = get_meta_address(cluster, "meta-2").split(":")
     new_address = f"[::ffff:{host}]:{port}"
     cluster.run_local("kill", "meta-2")
+    wait_until(lambda: "down" in {node["state"] for node in cluster.run_json("metadata", "list")},
+               "meta-2 is down")
     process = spawn_meta_node(cluster, "meta-2", "--listen-host", host, "--address", new_address)
     wait_until(lambda: process.poll() is not None or get_meta_address(cluster, "meta-2") == new_address,
                "meta-2 has exited or registered")
@@ -179,3 +181,29 @@ def test_disk_from_before_the_growth_with_its_old_configuration(start_cluster, t
     config_path.write_text(re.sub(r'(?m)^(meta = \["[^"]*").*$', r"\1]", config_path.read_text()))
     spawn_meta_node(cluster, "meta-0")
     check_outcome(cluster.run("cat", f"ridge:{PATHS[0]}", exit_code=None).stdout == b"old contents", False)
+
+
+@mark_known_issue("after a sole node's old disk, a restore loses a file whose layout both histories changed")
+def test_restore_of_a_file_that_two_histories_have_changed(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=4, has_trash=True)
+    cluster.run("policy", "set", "ridge:/", "-N", 2)
+    contents = os.urandom(200_000)
+    cluster.write_file("/file", contents)
+    cluster.wait_for_resync()
+    cluster.run("backup", "create", tmp_path / "first-backup")
+    copy_disk(cluster, "meta-0", tmp_path)
+    for flags in ["prefer", "^prefer"] * 10:
+        cluster.run("mirror", "set", "--mirror-id", 1, "--flags", flags, "ridge:/file")
+    cluster.run("backup", "create", tmp_path / "backup")
+    cluster.run_local("kill", "meta-0")
+    replace_disk(cluster, "meta-0", tmp_path)
+    cluster.run_local("start", "meta-0")
+    cluster.run("mirror", "convert", "--ec", "2+1", "ridge:/file")
+    cluster.wait_for_resync()
+    wait_until(lambda: cluster.get_status()["pending_deletion_count"] == 0, "the old blobs are deleted")
+    assert cluster.read_file("/file") == contents
+    cluster.run_local("wipe", "meta-0")
+    run_ridge("backup", "restore", tmp_path / "backup", "--config", cluster.directory / "node.toml",
+              "--name", "meta-0", "--data", cluster.directory / "meta-0")
+    cluster.run_local("start", "meta-0")
+    check_outcome(cluster.run("cat", "ridge:/file", exit_code=None).stdout == contents, True)
