@@ -38,12 +38,10 @@ constexpr int kCpuTimePollCount = 16;
 constexpr int kMaxPollCount = 20'000;
 // Well below the default limit of 1,024 descriptors. Each holds a page of kernel memory.
 constexpr size_t kMaxCachedDescriptorCount = 256;
-// The last four are open, creat and openat of 32-bit x86 and Arm programs.
-constexpr std::array<int64_t, 7> kCallsWithUnknownFlags = {
-    kNoSystemCall, SYS_openat2, SYS_io_uring_enter, 5, 8, 295, 322};
+constexpr std::array<int64_t, 3> kCallsWithUnknownFlags = {kNoSystemCall, SYS_openat2, SYS_io_uring_enter};
 
 // The kernel also sends a getattr for the permission check of each directory in a path. None of these calls
-// returns times, and no stat call of a 32-bit program has one of their numbers.
+// returns times.
 constexpr auto kCallsWithoutTimes = std::to_array<int64_t>({
 #ifdef SYS_open
     SYS_open,      SYS_creat,     SYS_access,    SYS_mkdir,      SYS_unlink,     SYS_rename,   SYS_link,
@@ -128,7 +126,11 @@ Task<SystemCall> read_system_call(pid_t thread_id, Duration max_cpu_time) {
       call.stack_pointer = std::strtoull(next_field, &next_field, 16);
       call.program_counter = std::strtoull(next_field, nullptr, 16);
       // A worker of io_uring has no stack pointer, and the other registers of the thread that started it.
-      if (call.stack_pointer == 0) call = {SYS_io_uring_enter};
+      if (call.stack_pointer == 0) {
+        call = {SYS_io_uring_enter};
+      } else if (std::max(call.stack_pointer, call.program_counter) <= UINT32_MAX) {
+        call = {};  // A 32-bit program has other call numbers.
+      }
       break;
     }
     if (poll_count < kImmediatePollCount) continue;

@@ -172,6 +172,9 @@ struct RemoveRequest {
   InodeId directory_id{};
   std::string name;
   bool is_directory = false;
+  // Version 6. The directory that the caller's lookup of `name` has found in the same call, or zero. If that
+  // directory now has another name, `name` has been absent in between, and the request is kNotFound.
+  InodeId expected_id{};
 };
 
 // A mutation that gives the inode `target_id` one more name.
@@ -201,6 +204,9 @@ struct RenameRequest {
   InodeId new_directory_id{};
   std::string new_name;
   RenameMode mode = RenameMode::kReplace;
+  InodeId expected_id{};  // Version 6. As in RemoveRequest.
+  // Version 6. The same for `new_name`, but the request is then kStalePath.
+  InodeId expected_target_id{};
 };
 
 // A read, on the shard that holds the position `cursor`. A page ends where that shard's partition does, so it

@@ -30,13 +30,13 @@ bool take_getattr_of_retry(const Request& request) {
 }
 
 // Returns nullopt if the caller should get ESTALE, after which the kernel repeats its path lookup.
-Task<std::optional<Attributes>> find_removed_directory(Request& request, bool is_getattr_of_retry) {
+Task<std::optional<Attributes>> find_removed_attributes(Request& request, bool is_getattr_of_retry) {
   const Attributes* recorded = request.get_context().directory_nodes.find_attributes(request.get_node_id());
   if (recorded == nullptr) co_return std::nullopt;
   Attributes attributes = *recorded;
   // The stat of a path takes effect at its lookup.
   if (!co_await request.get_inspector().is_descriptor_stat(request.get_thread_id()))
-    co_return is_getattr_of_retry ? std::optional(attributes) : std::nullopt;
+    co_return is_getattr_of_retry ? std::optional(attributes) : find_removed_directory(request);
   attributes.link_count = 0;
   co_return attributes;
 }
@@ -88,7 +88,7 @@ Task<Result<Attributes>> fetch_saved_attributes(Request& request, InodeId inode_
   }
   if (result.has_error_code(ErrorCode::kStaleHandle)) {
     if (const std::optional<Attributes> directory =
-            co_await find_removed_directory(request, is_getattr_of_retry))
+            co_await find_removed_attributes(request, is_getattr_of_retry))
       co_return *directory;
     if (auto attributes = special_inodes.find_attributes(inode_id)) {
       // The stat of a path takes effect at its lookup, when the inode still had that name.
@@ -245,6 +245,8 @@ Task<Result<Attributes>> change_attributes(Request& request, InodeId inode_id,
   Result<Attributes> attributes =
       co_await request.get_client().set_attributes(request.get_credentials(), inode_id, change);
   if (!attributes.has_error_code(ErrorCode::kStaleHandle)) co_return attributes;
+  if (const std::optional<Attributes> directory = find_removed_directory(request))
+    co_return change_unlinked_attributes(*directory, change);
   co_return request.get_context().special_inodes.change_unlinked_inode(inode_id, change);
 }
 
@@ -323,6 +325,16 @@ Status check_xattr_namespace(std::string_view name) {
   return Error{ErrorCode::kUnsupported, "only the user and trusted namespaces of attributes are supported"};
 }
 
+// The extended attributes of a removed inode are gone. The kernel's retry keeps only a regular file alive.
+template <typename T>
+Result<T> convert_removal_error(const Request& request, InodeId inode_id, Result<T> result) {
+  if (result.has_error_code(ErrorCode::kStaleHandle) &&
+      (find_removed_directory(request) ||
+       (request.is_retry() && request.get_context().special_inodes.find_attributes(inode_id))))
+    return Error{ErrorCode::kNotFound, result.error().message};
+  return result;
+}
+
 // A `capacity` of zero asks for the size.
 void reply_with_xattr_bytes(Request& request, std::string_view bytes, size_t capacity) {
   if (capacity == 0) {
@@ -399,8 +411,10 @@ Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string nam
     co_return {};
   }
   RIDGE_CO_TRY(check_xattr_namespace(name));
-  RIDGE_CO_ASSIGN(const std::string value, co_await request.get_namespace().get_xattr(
-                                               request.get_credentials(), inode_id, std::move(name)));
+  RIDGE_CO_ASSIGN(const std::string value,
+                  convert_removal_error(request, inode_id,
+                                        co_await request.get_namespace().get_xattr(
+                                            request.get_credentials(), inode_id, std::move(name))));
   reply_with_xattr_bytes(request, value, capacity);
   co_return {};
 }
@@ -408,7 +422,9 @@ Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string nam
 Task<Status> handle_listxattr(Request& request, InodeId inode_id, size_t capacity) {
   request.mark_as_repeatable();
   RIDGE_CO_ASSIGN(const std::vector<std::string> names,
-                  co_await request.get_namespace().list_xattrs(request.get_credentials(), inode_id));
+                  convert_removal_error(
+                      request, inode_id,
+                      co_await request.get_namespace().list_xattrs(request.get_credentials(), inode_id)));
   std::string list;
   for (const std::string& name : names) list.append(name).push_back('\0');
   reply_with_xattr_bytes(request, list, capacity);
@@ -423,8 +439,10 @@ Task<Status> handle_setxattr(Request& request, InodeId inode_id, std::string nam
   XattrCondition condition = XattrCondition::kNone;
   if ((flags & XATTR_CREATE) != 0) condition = XattrCondition::kCreate;
   if ((flags & XATTR_REPLACE) != 0) condition = XattrCondition::kReplace;
-  co_return co_await request.get_namespace().set_xattr(request.get_credentials(), inode_id, std::move(name),
-                                                       std::move(value), condition);
+  co_return convert_removal_error(
+      request, inode_id,
+      co_await request.get_namespace().set_xattr(request.get_credentials(), inode_id, std::move(name),
+                                                 std::move(value), condition));
 }
 
 }  // namespace

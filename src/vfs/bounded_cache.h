@@ -16,6 +16,11 @@ class BoundedCache {
     if (entries_.size() >= kMaxEntryCount) entries_.clear();
     entries_.insert_or_assign(key, std::move(value));
   }
+  // The result is valid until the next insertion.
+  Value& find_or_insert(const Key& key) {
+    if (!entries_.contains(key)) insert(key, {});
+    return entries_.at(key);
+  }
   void erase(const Key& key) { entries_.erase(key); }
 
  private:

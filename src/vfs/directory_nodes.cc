@@ -31,6 +31,19 @@ std::optional<NodeId> DirectoryNodes::find_node(const NodeLink& link) const {
   return has_link(entry) && !has_link(std::next(entry)) ? std::optional(entry->second) : std::nullopt;
 }
 
+std::optional<NodeId> DirectoryNodes::find_last_node(const NodeLink& link) const {
+  const auto first = ids_by_link_.lower_bound({link, 0});
+  const auto end = ids_by_link_.upper_bound({link, UINT64_MAX});
+  if (first == end) return std::nullopt;
+  const auto get_link_number = [this](const auto& entry) { return nodes_.at(entry.second).link_number; };
+  return std::ranges::max_element(first, end, {}, get_link_number)->second;
+}
+
+std::optional<NodeId> DirectoryNodes::find_child(NodeId parent_id, InodeId inode_id) const {
+  const auto entry = ids_by_inode_and_parent_.find({inode_id, parent_id});
+  return entry == ids_by_inode_and_parent_.end() ? std::nullopt : std::optional(entry->second);
+}
+
 std::optional<NodeId> DirectoryNodes::find_any_node(InodeId inode_id) const {
   if (inode_id == kRootInode) return kRootNodeId;
   const auto entry = ids_by_inode_and_parent_.lower_bound({inode_id, 0});
@@ -142,7 +155,13 @@ NodeId DirectoryNodes::add_reference(const NodeLink& link, InodeId inode_id) {
     add_to_indexes(node_id);
   }
   ++node.reference_count;
+  node.link_number = ++last_link_number_;
   return node_id;
+}
+
+NodeId DirectoryNodes::add_temporary_node(const NodeLink& link, InodeId inode_id) {
+  nodes_[++last_node_id_] = {.inode_id = inode_id, .link = link, .reference_count = 1, .is_temporary = true};
+  return last_node_id_;
 }
 
 void DirectoryNodes::remove_references(NodeId node_id, uint64_t count) {
@@ -154,24 +173,17 @@ void DirectoryNodes::remove_references(NodeId node_id, uint64_t count) {
   nodes_.erase(node_id);
 }
 
-std::vector<NodeId> DirectoryNodes::remove_link(const NodeLink& link) {
-  std::vector<NodeId> node_ids;
-  for (auto entry = ids_by_link_.lower_bound({link, 0}); entry != ids_by_link_.end() && entry->first == link;
-       ++entry) {
-    node_ids.push_back(entry->second);
-  }
-  for (const NodeId node_id : node_ids) remove_from_indexes(node_id);
-  return node_ids;
+void DirectoryNodes::remove_link(const NodeLink& link) {
+  while (const std::optional<NodeId> node_id = find_last_node(link)) remove_from_indexes(*node_id);
 }
 
-void DirectoryNodes::record_rename(const NodeLink& source, const NodeLink& destination) {
+void DirectoryNodes::record_rename(const NodeLink& source, const NodeLink& destination, NodeId node_id) {
   if (may_have_special_entry(source)) record_special_name(destination);
   remove_link(destination);
-  const std::vector<NodeId> node_ids = remove_link(source);
-  // If several directories have had the name, the request does not say which node the kernel has moved.
-  if (node_ids.size() != 1) return;
-  nodes_.at(node_ids.front()).link = destination;
-  finish_move(node_ids.front());
+  if (!nodes_.contains(node_id)) return;
+  remove_from_indexes(node_id);
+  nodes_.at(node_id).link = destination;
+  finish_move(node_id);
 }
 
 void DirectoryNodes::mark_as_working_directory(NodeId node_id) {
@@ -206,6 +218,7 @@ void DirectoryNodes::finish_move(NodeId node_id) {
   add_to_indexes(node_id);
   Node& node = nodes_.at(node_id);
   node.earlier_link.reset();
+  node.link_number = ++last_link_number_;
   if (node.contains_working_directory) mark_as_working_directory(node.link.parent_id);
 }
 
@@ -259,6 +272,7 @@ void DirectoryNodes::add_to_indexes(NodeId node_id) {
   ids_by_inode_and_parent_.emplace(key, node_id);
   ids_by_link_.emplace(node.link, node_id);
   node.is_indexed = true;
+  node.is_temporary = false;
 }
 
 void DirectoryNodes::remove_from_indexes(NodeId node_id) {

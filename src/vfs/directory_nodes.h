@@ -54,6 +54,9 @@ class DirectoryNodes {
 
   // Returns nullopt unless exactly one node has `link`, so that a reply with it moves and replaces no entry.
   std::optional<NodeId> find_node(const NodeLink& link) const;
+  // Returns the node that a reply has last named as `link`. The earlier ones are of directories that another
+  // client has moved or removed.
+  std::optional<NodeId> find_last_node(const NodeLink& link) const;
   // Returns one of the directory's nodes.
   std::optional<NodeId> find_any_node(InodeId inode_id) const;
   // Returns the path from the root, which begins with ".", or nullopt if find_node() fails on it.
@@ -63,15 +66,25 @@ class DirectoryNodes {
   absl::InlinedVector<NodeId, 16> list_ancestors(NodeId node_id) const;
   bool is_ancestor(NodeId ancestor_id, NodeId node_id) const;
   // The next lookup of the node's name gets a new node.
-  void retire_node(NodeId node_id) { remove_from_indexes(node_id); }
+  void retire_node(NodeId node_id) {
+    if (nodes_.contains(node_id)) remove_from_indexes(node_id);
+  }
   void add_reference(NodeId node_id) { ++nodes_.at(node_id).reference_count; }
   // Returns the node for a reply that names the directory as `link`. Each call adds one reference.
   NodeId add_reference(const NodeLink& link, InodeId inode_id);
+  // The same with a node that no other reply will name.
+  NodeId add_temporary_node(const NodeLink& link, InodeId inode_id);
+  bool is_temporary(NodeId node_id) const {
+    return nodes_.contains(node_id) && nodes_.at(node_id).is_temporary;
+  }
+  // Returns the node that add_reference() would use, unless that is a new one.
+  std::optional<NodeId> find_child(NodeId parent_id, InodeId inode_id) const;
   void remove_references(NodeId node_id, uint64_t count);
   // Call it when the kernel has taken the reply to a rename, which moves the node itself.
-  void record_rename(const NodeLink& source, const NodeLink& destination);
-  // Call it when `link` is removed or is not a directory. Returns the nodes that had that name.
-  std::vector<NodeId> remove_link(const NodeLink& link);
+  // `node_id` is zero unless the source is a directory.
+  void record_rename(const NodeLink& source, const NodeLink& destination, NodeId node_id);
+  // Call it when `link` is removed or is not a directory.
+  void remove_link(const NodeLink& link);
 
   // Call it for each lookup after which the kernel may get an entry of the name, of any type.
   void record_name(const NodeLink& link);
@@ -143,9 +156,11 @@ class DirectoryNodes {
     PendingChange last_change;
     bool is_change_pending = false;
     uint64_t reference_count = 0;
+    uint64_t link_number = 0;  // It rises with each reply or rename that gives a node its `link`.
     int request_count = 0;
     int open_count = 0;
     bool is_replaced = false;
+    bool is_temporary = false;
     // True if the kernel has the node below `link.parent_id`, and the node is in both indexes.
     bool is_indexed = false;
     bool contains_working_directory = false;
@@ -167,6 +182,7 @@ class DirectoryNodes {
   absl::flat_hash_set<uint32_t> name_hashes_;
   NodeId first_hashed_node_id_ = kRootNodeId;
   uint64_t record_count_ = 0;
+  uint64_t last_link_number_ = 0;
   bool uses_aliases_ = false;
 };
 

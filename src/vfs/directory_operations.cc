@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/simulation_hooks.h"
 #include "vfs/operations.h"
 
 namespace ridge {
@@ -7,6 +8,8 @@ namespace {
 
 // Offsets 0 and 1 are "." and "..". Any other is a DirectoryCursor plus this value.
 constexpr off_t kFirstEntryOffset = 2;
+// From this offset on, the excess is an index into DirectoryHandle::colliding_entries.
+constexpr off_t kFirstCollisionOffset = static_cast<off_t>(kEndCursor) + kFirstEntryOffset + 1;
 
 // Packs directory entries for the kernel.
 class EntryBuffer {
@@ -47,6 +50,33 @@ Task<Result<std::span<const DirectoryEntry>>> read_entries(NamespaceClient& name
   co_return std::span<const DirectoryEntry>();
 }
 
+// The same for an offset of the kernel.
+Task<Result<std::span<const DirectoryEntry>>> read_entries_at(NamespaceClient& names, DirectoryHandle& handle,
+                                                              off_t offset) {
+  if (offset < kFirstCollisionOffset)
+    co_return co_await read_entries(names, handle, std::max(offset, kFirstEntryOffset) - kFirstEntryOffset);
+  const auto index = static_cast<size_t>(offset - kFirstCollisionOffset);
+  if (index >= handle.colliding_entries.size()) co_return std::span<const DirectoryEntry>();
+  const DirectoryEntry last = handle.colliding_entries[index];
+  RIDGE_CO_ASSIGN(const auto entries, co_await read_entries(names, handle, last.next_cursor - 1));
+  const auto first = std::ranges::partition_point(entries, [&last](const DirectoryEntry& entry) {
+    return entry.next_cursor == last.next_cursor && entry.name <= last.name;
+  });
+  if (first != entries.end()) co_return std::span(first, entries.end());
+  co_return co_await read_entries(names, handle, last.next_cursor);
+}
+
+// Returns the offset that follows the first of `entries`.
+off_t assign_next_offset(DirectoryHandle& handle, std::span<const DirectoryEntry> entries) {
+  const DirectoryEntry& entry = entries.front();
+  if (entries.size() == 1 || entries[1].next_cursor != entry.next_cursor)
+    return static_cast<off_t>(entry.next_cursor) + kFirstEntryOffset;
+  const auto [index, is_new] =
+      handle.colliding_entry_indexes.try_emplace(entry.name, handle.colliding_entries.size());
+  if (is_new) handle.colliding_entries.push_back(entry);
+  return kFirstCollisionOffset + static_cast<off_t>(index->second);
+}
+
 Task<Status> handle_opendir(Request& request, InodeId inode_id, FileInfo file) {
   request.mark_as_repeatable();
   MountContext& context = request.get_context();
@@ -72,9 +102,9 @@ Task<Status> handle_opendir(Request& request, InodeId inode_id, FileInfo file) {
     reply = co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kReadAccess});
   }
   // The kernel has checked the mode. The listing is empty.
-  if (reply.has_error_code(ErrorCode::kStaleHandle) && request.is_directory_of_retry() &&
-      !request.has_replied())
-    reply = InodeReply{.attributes = *context.directory_nodes.find_attributes(node_id)};
+  if (const auto removed =
+          reply.has_error_code(ErrorCode::kStaleHandle) ? find_removed_directory(request) : std::nullopt)
+    reply = InodeReply{.attributes = *removed};
   RIDGE_CO_TRY(reply);
   OwnerWatcher::Watch owner_watch =
       co_await context.owners.watch_directory(node_id, reply->attributes, change_count);
@@ -84,6 +114,7 @@ Task<Status> handle_opendir(Request& request, InodeId inode_id, FileInfo file) {
       std::move(credentials), inode_id, reply->attributes.parent_id, std::move(owner_watch)));
   if (request.reply(&KernelChannel::send_opened_file, file)) {
     std::move(remove_open).Cancel();
+    context.thread_lookups.clear_lookups(request.get_thread_id());
   } else {
     directories.remove(file.handle_id);
   }
@@ -99,19 +130,15 @@ Task<Status> handle_readdir(Request& request, uint64_t handle_id, size_t capacit
     handle->page.reset();
     prefetcher.forget_directory(handle->inode_id);
   }
-  const DirectoryCursor cursor = std::max(offset, kFirstEntryOffset) - kFirstEntryOffset;
-  const auto entries = co_await read_entries(request.get_namespace(), *handle, cursor);
-  // A directory that was removed is empty.
-  if (entries.has_error_code(ErrorCode::kStaleHandle))
-    co_return Error{ErrorCode::kNotFound, entries.error().message};
-  RIDGE_CO_TRY(entries);
+  RIDGE_CO_ASSIGN(auto entries, co_await read_entries_at(request.get_namespace(), *handle, offset));
 
   EntryBuffer buffer(request.get_context().channel, capacity);
   if (offset < 1) buffer.add_entry(".", handle->inode_id, FileType::kDirectory, 1);
   if (offset < 2) buffer.add_entry("..", handle->parent_id, FileType::kDirectory, kFirstEntryOffset);
-  for (const DirectoryEntry& entry : *entries) {
-    const off_t next_offset = static_cast<off_t>(entry.next_cursor) + kFirstEntryOffset;
-    if (!buffer.add_entry(entry.name, entry.inode_id, entry.type, next_offset)) break;
+  for (; !entries.empty(); entries = entries.subspan(1)) {
+    const DirectoryEntry& entry = entries.front();
+    if (!buffer.add_entry(entry.name, entry.inode_id, entry.type, assign_next_offset(*handle, entries)))
+      break;
     prefetcher.add_entry(handle->inode_id, entry);
   }
   request.reply(&KernelChannel::send_bytes, buffer.get_bytes());
@@ -128,6 +155,21 @@ Task<Status> handle_releasedir(Request& request, uint64_t handle_id) {
 }
 
 }  // namespace
+
+std::optional<Attributes> find_removed_directory(const Request& request) {
+  MountContext& context = request.get_context();
+  const Attributes* recorded = context.directory_nodes.find_attributes(request.get_node_id());
+  if (recorded == nullptr || request.has_replied() || RIDGE_IS_BUG_PLANTED("removed-directory-gives-estale"))
+    return std::nullopt;
+  if (context.thread_lookups.is_last_result(request.get_thread_id(), request.get_node_id()) &&
+      !request.is_retry()) {
+    context.thread_lookups.clear_lookups(request.get_thread_id());
+    return std::nullopt;
+  }
+  Attributes attributes = *recorded;
+  attributes.link_count = 0;
+  return attributes;
+}
 
 void Dispatcher::start_opendir(const KernelRequest& request) {
   start_request(request, handle_opendir, to_inode_id(request.node_id), FileInfo());

@@ -34,6 +34,7 @@
 #include "vfs/special_inode_table.h"
 #include "vfs/step_batcher.h"
 #include "vfs/stream_detector.h"
+#include "vfs/thread_lookups.h"
 #include "vfs/walk_tracker.h"
 
 namespace ridge {
@@ -88,6 +89,9 @@ struct DirectoryHandle {
   // The page that the kernel is reading, and the cursor that it starts at.
   std::optional<DirectoryPage> page;
   DirectoryCursor page_cursor = 0;
+  // The listed entries that are followed by a name with the same hash. No cursor points between the two.
+  std::vector<DirectoryEntry> colliding_entries;
+  absl::flat_hash_map<std::string, size_t> colliding_entry_indexes;  // By name.
 };
 
 struct ThreadCredentials {
@@ -131,6 +135,7 @@ struct MountContext {
   PageCache page_cache{client, monitored_cache, inspector, refresher, page_watchdog};
   PrivateMountState private_mount;
   DirectoryNodes directory_nodes;
+  ThreadLookups thread_lookups;
   DirectoryRefresher directory_refresher{directory_nodes, monitored_cache, inspector,
                                          refresher.get_directory_path()};
   WalkTracker walks{client, inspector, directory_nodes, kernel_leases};
@@ -168,8 +173,9 @@ struct MountContext {
   absl::btree_multiset<InodeId> closing_inode_ids;
 
   RenameRaceDetector rename_races{client.get_namespace(), inspector, kernel_leases};
-  RenameCycleDetector rename_cycles{client.get_namespace(), directory_nodes,    monitored_cache, inspector,
-                                    kernel_leases,          directory_refresher};
+  RenameCycleDetector rename_cycles{client.get_namespace(), directory_nodes, thread_lookups,
+                                    monitored_cache,        inspector,       kernel_leases,
+                                    directory_refresher};
   LinkCountTracker link_counts{client.get_namespace(), inspector, refresher};
   // The target of a symbolic link never changes.
   BoundedCache<InodeId, std::string> symlink_targets;

@@ -2,6 +2,8 @@
 
 #include <cstdio>
 
+#include "base/format_version.h"
+#include "base/simulation_hooks.h"
 #include "vfs/operations.h"
 
 namespace ridge {
@@ -22,6 +24,11 @@ void send_directory(Request& request, const Attributes& attributes, NodeId node_
   EntryReply entry{attributes, node_id};
   // Before Linux 6.9 the kernel makes file handles, and the next mount uses `node_id` for another directory.
   entry.generation = static_cast<uint32_t>(absl::HashOf(attributes.inode_id));
+  if (!request.has_replied()) {
+    context.thread_lookups.record_lookup(request.get_thread_id(),
+                                         {request.get_node_id(), context.directory_nodes.get_name(node_id)},
+                                         {node_id, attributes.inode_id});
+  }
   if (!request.reply_with_entry(entry)) context.directory_nodes.remove_references(node_id, 1);
 }
 
@@ -69,13 +76,47 @@ bool reply_before_failure(Request& request, std::string_view name, Error error, 
   return true;
 }
 
+// What the lookup of a directory returns if the kernel has that below its earlier parent.
+enum class MovedNodeChoice : uint8_t {
+  kMove,           // The call recovers if the move fails, and its next request shows that it has not.
+  kTemporaryNode,  // The call keeps no reference, so a later lookup can still make the move.
+  kSecondNode,
+};
+
+Task<MovedNodeChoice> choose_moved_node(const Request& request, std::string_view name) {
+  using enum MovedNodeChoice;
+  if (co_await request.get_inspector().is_lookup_retried(request.get_thread_id())) co_return kMove;
+  const std::optional<PathCall> call =
+      co_await request.get_inspector().inspect_path_call(request.get_thread_id());
+  if (!call) co_return kSecondNode;
+  const auto ends_with_name = [name](const PathCall::Path& path) {
+    return !path.components.empty() && path.components.back().name == name;
+  };
+  if (!ends_with_name(call->path) && !ends_with_name(call->new_path)) co_return kMove;
+  switch (call->kind) {
+    case PathCallKind::kStat:
+    case PathCallKind::kOpen:
+      co_return kMove;
+    case PathCallKind::kRename:
+      co_return kSecondNode;
+    default:
+      co_return kTemporaryNode;
+  }
+}
+
 // Asks the kernel to move its node of a directory that another client moved, for the working directories
 // below it, if the caller would recover from a failure. Returns false if it has not replied.
 Task<bool> reply_with_moved_directory(Request& request, const Attributes& attributes, std::string_view name) {
   DirectoryNodes& nodes = request.get_context().directory_nodes;
   const auto find_node = [&] { return nodes.find_movable_node(request.get_node_id(), attributes.inode_id); };
-  if (!find_node() || !co_await request.get_inspector().is_lookup_retried(request.get_thread_id()))
-    co_return false;
+  if (!find_node()) co_return false;
+  const MovedNodeChoice choice = co_await choose_moved_node(request, name);
+  if (choice == MovedNodeChoice::kSecondNode || !find_node()) co_return false;
+  if (choice == MovedNodeChoice::kTemporaryNode) {
+    co_await reply_with_directory(
+        request, attributes, nodes.add_temporary_node({request.get_node_id(), name}, attributes.inode_id));
+    co_return true;
+  }
   NodeMove move{.destination = {request.get_node_id(), name}};
   if (request.get_namespace().get_leases().is_enabled()) {
     move.uncached_end_time = request.may_be_revalidation()
@@ -93,14 +134,24 @@ Task<bool> reply_with_moved_directory(Request& request, const Attributes& attrib
   co_return true;
 }
 
+// The kernel does not repeat a rename twice. So if the retry finds a new directory as its target, that gets a
+// node that no other call uses, and that the kernel may therefore mark as removed.
+NodeId add_directory_reference(const Request& request, std::string_view name, InodeId inode_id) {
+  MountContext& context = request.get_context();
+  const NodeLink link{request.get_node_id(), name};
+  if (request.is_retry() && context.thread_lookups.is_refused_target(request.get_thread_id(), link) &&
+      !context.directory_nodes.find_child(link.parent_id, inode_id))
+    return context.directory_nodes.add_temporary_node(link, inode_id);
+  return context.directory_nodes.add_reference(link, inode_id);
+}
+
 Task<Status> reply_with_entry(Request& request, const Link& link, Result<InodeReply> reply) {
   RIDGE_CO_TRY(reply);
   Attributes& attributes = reply->attributes;
   MountContext& context = request.get_context();
   if (attributes.type == FileType::kDirectory) {
-    co_await reply_with_directory(
-        request, attributes,
-        context.directory_nodes.add_reference({request.get_node_id(), link.name}, attributes.inode_id));
+    co_await reply_with_directory(request, attributes,
+                                  add_directory_reference(request, link.name, attributes.inode_id));
     co_return {};
   }
   context.directory_nodes.remove_link({request.get_node_id(), link.name});
@@ -195,12 +246,8 @@ Task<Result<InodeReply>> finish_lookup(Request& request, const Link& link, Resul
 // the lookup gets placeholder attributes. They expire at once, and each request on the inode still fails.
 Task<Result<InodeReply>> look_up_dangling_entry(const Request& request, const Link& link) {
   const Credentials credentials = request.get_credentials();
-  Result<InodeReply> result =
-      co_await request.get_namespace().lookup_entry(credentials, link.directory_id, link.name);
-  // The directory was empty when it was removed.
-  if (result.has_error_code(ErrorCode::kStaleHandle) && request.is_directory_of_retry())
-    co_return make_not_found_error(link.name);
-  RIDGE_CO_ASSIGN(InodeReply entry, std::move(result));
+  RIDGE_CO_ASSIGN(InodeReply entry,
+                  co_await request.get_namespace().lookup_entry(credentials, link.directory_id, link.name));
   const auto inode = co_await request.get_namespace().get_inode(credentials, entry.attributes.inode_id);
   if (!entry.is_remote || !inode.has_error_code(ErrorCode::kStaleHandle))
     co_return Error{ErrorCode::kStaleHandle, "the entry was replaced during its lookup"};
@@ -211,6 +258,7 @@ Task<Result<InodeReply>> look_up_dangling_entry(const Request& request, const Li
 // Another client may change a name between the kernel's lookup and its open, create or stat. The kernel
 // retries only once, so the lookup of that retry keeps its file alive, or an absent name absent.
 Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry,
+                                    const RenameCycleDetector::Lookup& lookup,
                                     const LeasedNames& leased_names) {
   const CreateCall call = co_await request.get_inspector().inspect_create_call(request.get_thread_id());
   MountContext& context = request.get_context();
@@ -231,6 +279,8 @@ Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry,
   reply = co_await finish_lookup(request, link, std::move(reply));
   Status status =
       co_await context.rename_races.check_lookup(request.get_thread_id(), link, reply, leased_names);
+  if (status && is_directory)
+    status = co_await context.rename_cycles.check_directory(lookup, reply->attributes.inode_id);
   if (status && is_directory && context.directory_nodes.uses_aliases()) {
     // The opendir of a replaced node would need another retry.
     const std::optional<OpenCall> open =
@@ -239,8 +289,7 @@ Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry,
       context.directory_nodes.pin_directory(reply->attributes.inode_id);
   }
   if (status && is_directory) {
-    retry.directory_node_id =
-        context.directory_nodes.add_reference({request.get_node_id(), link.name}, reply->attributes.inode_id);
+    retry.directory_node_id = add_directory_reference(request, link.name, reply->attributes.inode_id);
     retry.has_fetched_directory = false;
   }
   if (!request.has_replied()) context.retries.insert(request.get_thread_id(), retry);
@@ -305,9 +354,11 @@ Task<Status> handle_lookup(Request& request, Link link, LeasedNames leased_names
     co_return {};
   }
   request.cancel_untried_move(link.name);
-  RIDGE_CO_TRY(co_await context.rename_cycles.check_lookup(request.get_thread_id(),
-                                                           {request.get_node_id(), link.name}, leased_names));
+  const RenameCycleDetector::Lookup lookup = context.rename_cycles.begin_lookup(
+      request.get_thread_id(), {request.get_node_id(), link.name}, leased_names);
+  RIDGE_CO_TRY(co_await context.rename_cycles.check_source(lookup));
   if (request.has_replied()) co_return {};
+  context.thread_lookups.record_lookup(request.get_thread_id(), {request.get_node_id(), link.name}, {});
   if (context.directory_refresher.is_helper_thread(request.get_thread_id()))
     co_return reply_with_recorded_directory(request, link.name);
   if (!context.walks.is_followed(request.get_thread_id())) {
@@ -339,7 +390,7 @@ Task<Status> handle_lookup(Request& request, Link link, LeasedNames leased_names
   }
   request.set_assumed_path(std::move(plan.assumed_path));
   if (const std::optional<Retry> retry = request.find_retry())
-    co_return co_await handle_repeated_lookup(request, std::move(link), *retry, leased_names);
+    co_return co_await handle_repeated_lookup(request, std::move(link), *retry, lookup, leased_names);
   const Credentials credentials = request.get_credentials();
   Result<InodeReply> reply;
   auto leased_reply =
@@ -367,6 +418,11 @@ Task<Status> handle_lookup(Request& request, Link link, LeasedNames leased_names
       reply = co_await request.get_namespace().get_inode(credentials, inode_id);
     }
   }
+  // The inode was removed after the lookup of its name. mkdir(2) and others would return the ESTALE.
+  if (reply.has_error_code(ErrorCode::kStaleHandle) && !RIDGE_IS_BUG_PLANTED("stale-lookup-not-repeated")) {
+    reply = co_await request.get_namespace().lookup(credentials, link.directory_id, link.name);
+    if (reply.has_error_code(ErrorCode::kStaleHandle)) reply = co_await look_up_dangling_entry(request, link);
+  }
   const bool is_path_refused = reply.has_error_code(ErrorCode::kStalePath);
   reply = co_await finish_lookup(request, link, std::move(reply));
   if (!reply && plan.call != nullptr &&
@@ -374,9 +430,9 @@ Task<Status> handle_lookup(Request& request, Link link, LeasedNames leased_names
     co_return {};
   RIDGE_CO_TRY(
       co_await context.rename_races.check_lookup(request.get_thread_id(), link, reply, leased_names));
-  if (reply && reply->attributes.type == FileType::kDirectory &&
-      co_await reply_with_moved_directory(request, reply->attributes, link.name)) {
-    co_return {};
+  if (reply && reply->attributes.type == FileType::kDirectory) {
+    RIDGE_CO_TRY(co_await context.rename_cycles.check_directory(lookup, reply->attributes.inode_id));
+    if (co_await reply_with_moved_directory(request, reply->attributes, link.name)) co_return {};
   }
   if (reply) co_await context.refresher.wait_for_repeated_refresh(reply->attributes.inode_id);
   if (leased_reply) request.mark_as_leased(link, credentials);
@@ -472,12 +528,47 @@ Task<Status> handle_unlink(Request& request, Link link) {
   co_return {};
 }
 
+// Returns what the kernel has as the last name of an rmdir(2), or as the source of a rename.
+Result<ThreadLookups::Directory> find_kernel_directory(const Request& request, const NodeLink& link) {
+  MountContext& context = request.get_context();
+  ThreadLookups::Directory last_named;
+  if (const std::optional<NodeId> node_id = context.directory_nodes.find_last_node(link))
+    last_named = {*node_id, context.directory_nodes.get_inode_id(*node_id)};
+  const ThreadLookups::Directory directory =
+      context.thread_lookups.find_lookup(request.get_thread_id(), link).value_or(last_named);
+  // With leases, only the kernel's retry is certain to have looked up the name.
+  if (!request.get_namespace().get_leases().is_enabled() || request.is_retry()) return directory;
+  if (directory.inode_id == last_named.inode_id)
+    return context.directory_nodes.uses_aliases() ? directory : last_named;
+  if (context.directory_nodes.is_temporary(directory.node_id) && last_named.node_id == 0) return directory;
+  return make_error(ErrorCode::kStalePath, "the name {} has changed since the caller's last lookup",
+                    quote_name(link.name));
+}
+
+// The kernel marks its inode of a removed or replaced directory as dead, and then lists it as empty.
+InodeId get_expected_id(const Request& request, ThreadLookups::Directory directory) {
+  const uint32_t format_version = request.get_client().get_connection().get_map()->format_version;
+  return is_feature_enabled(Feature::kFormatVersion6, format_version) &&
+                 !request.get_context().directory_nodes.is_temporary(directory.node_id)
+             ? directory.inode_id
+             : InodeId{};
+}
+
 Task<Status> handle_rmdir(Request& request, Link link) {
+  MountContext& context = request.get_context();
+  const NodeLink node_link{request.get_node_id(), link.name};
   RIDGE_CO_TRY(request.apply_walk_assumptions());
+  RIDGE_CO_ASSIGN(const ThreadLookups::Directory directory, find_kernel_directory(request, node_link));
+  context.thread_lookups.clear_lookups(request.get_thread_id());
   request.begin_name_change(link);
-  RIDGE_CO_TRY(co_await request.get_namespace().remove_directory(request.get_credentials(), link.directory_id,
-                                                                 link.name));
-  request.get_context().directory_nodes.remove_link({request.get_node_id(), link.name});
+  RIDGE_CO_TRY(
+      co_await request.get_namespace().remove_entry({.header = {request.get_credentials()},
+                                                     .directory_id = link.directory_id,
+                                                     .name = link.name,
+                                                     .is_directory = true,
+                                                     .expected_id = get_expected_id(request, directory)}));
+  context.directory_nodes.remove_link(node_link);
+  context.directory_nodes.retire_node(directory.node_id);
   co_return {};
 }
 
@@ -488,26 +579,38 @@ Task<Status> handle_rename(Request& request, Link source, Link destination, Node
   if ((flags & ~RENAME_NOREPLACE) != 0) {
     co_return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x} are not supported", flags);
   }
-  const std::optional<InodeId> file_id =
-      request.get_context().walks.find_file_id({request.get_node_id(), source.name});
+  MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_thread_id();
+  const NodeLink source_link{request.get_node_id(), source.name};
+  const NodeLink target_link{new_parent_id, destination.name};
+  RIDGE_CO_ASSIGN(const ThreadLookups::Directory directory, find_kernel_directory(request, source_link));
+  // The kernel looks up the target even if it has leased the name.
+  const ThreadLookups::Directory target =
+      context.thread_lookups.find_lookup(thread_id, target_link).value_or(ThreadLookups::Directory());
+  context.thread_lookups.clear_lookups(thread_id);
+  context.rename_cycles.record_rename(thread_id);
+  const std::optional<InodeId> file_id = context.walks.find_file_id(source_link);
   request.begin_name_change(source);
   request.begin_name_change(destination, new_parent_id);
-  auto change =
-      request.get_namespace().rename_entry({{request.get_credentials()},
-                                            source.directory_id,
-                                            source.name,
-                                            destination.directory_id,
-                                            destination.name,
-                                            flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace});
-  RIDGE_CO_TRY(co_await request.get_context().link_counts.run_removal(destination, request.get_thread_id(),
-                                                                      std::move(change)));
-  request.get_context().link_counts.forget_name(source);
-  request.get_context().kernel_leases.record_rename(request.get_thread_id(), source,
-                                                    destination.directory_id);
+  auto change = request.get_namespace().rename_entry(
+      {.header = {request.get_credentials()},
+       .directory_id = source.directory_id,
+       .name = source.name,
+       .new_directory_id = destination.directory_id,
+       .new_name = destination.name,
+       .mode = flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace,
+       .expected_id = get_expected_id(request, directory),
+       .expected_target_id = get_expected_id(request, target)});
+  const Status status = co_await context.link_counts.run_removal(destination, thread_id, std::move(change));
+  if (status.has_error_code(ErrorCode::kStalePath) && target.node_id != 0 && !request.has_replied())
+    context.thread_lookups.mark_refused_target(thread_id, target_link);
+  RIDGE_CO_TRY(status);
+  context.link_counts.forget_name(source);
+  context.kernel_leases.record_rename(thread_id, source, destination.directory_id);
   if (request.reply(&KernelChannel::send_status, 0)) {
-    request.get_context().directory_nodes.record_rename({request.get_node_id(), source.name},
-                                                        {new_parent_id, destination.name});
-    if (file_id) request.get_context().walks.record_file_id({new_parent_id, destination.name}, *file_id);
+    context.directory_nodes.retire_node(target.node_id);
+    context.directory_nodes.record_rename(source_link, target_link, directory.node_id);
+    if (file_id) context.walks.record_file_id(target_link, *file_id);
   }
   co_return {};
 }

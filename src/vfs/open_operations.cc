@@ -185,8 +185,10 @@ Task<Result<OpenFile>> create_file(Request& request, Link link, int flags, mode_
   // The kernel has other checks for a file that exists.
   if (file.has_error_code(ErrorCode::kAlreadyExists) && (flags & O_EXCL) == 0)
     co_return Error{ErrorCode::kStaleHandle, file.error().message};
-  // Another client made a symbolic link of that name after the kernel's lookup. ESTALE repeats the lookup.
-  if (file.has_error_code(ErrorCode::kSymlinkLoop))
+  // Another client made a symbolic link or a special file of that name after the kernel's lookup. ESTALE
+  // repeats the lookup, which then reserves an absent name.
+  if (file.has_error_code(ErrorCode::kSymlinkLoop) ||
+      (file.has_error_code(ErrorCode::kInvalidArgument) && !request.is_retry()))
     co_return Error{ErrorCode::kStaleHandle, file.error().message};
   co_return file;
 }

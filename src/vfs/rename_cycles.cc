@@ -9,6 +9,8 @@ namespace {
 
 // The helper thread waits for locks that the caller holds if it has made another call instead of a retry.
 constexpr Duration kCorrectionTimeout = 10s;
+// It ends a retry that another change has kept from reaching the refused name.
+constexpr uint32_t kMaxRetryRequestCount = 4 * kMaxPathStepCount;
 
 Error make_cycle_error(const NodeLink& link) {
   return make_error(ErrorCode::kStaleHandle,
@@ -16,34 +18,6 @@ Error make_cycle_error(const NodeLink& link) {
 }
 
 }  // namespace
-
-std::vector<RenameCycleDetector::Nesting> RenameCycleDetector::list_nestings(
-    const NodeLink* source, const NodeLink& target, const LeasedNames& leased_names) {
-  std::vector<Nesting> nestings;
-  const auto add_nesting = [&](const Nesting& nesting) {
-    if (!is_leased(nesting)) nestings.push_back(nesting);
-  };
-  if (source != nullptr && source->parent_id != target.parent_id) {
-    for (const auto& [link, node_id] : {std::pair(source, target.parent_id), {&target, source->parent_id}}) {
-      const std::optional<NodeId> ancestor_id = nodes_.find_node(*link);
-      if (ancestor_id && nodes_.is_ancestor(*ancestor_id, node_id)) add_nesting({node_id, *ancestor_id});
-    }
-  }
-  if (!nestings.empty() || !leased_names.tables.front()) return nestings;
-  // The highest one covers the others.
-  const auto ancestor_ids = nodes_.list_ancestors(target.parent_id);
-  for (const NodeId ancestor_id : std::views::reverse(ancestor_ids)) {
-    if (leased_names.list_links(nodes_.get_inode_id(ancestor_id)).empty()) continue;
-    add_nesting({target.parent_id, ancestor_id, LeasedSource::kAncestor});
-    break;
-  }
-  const std::optional<NodeId> target_id = nodes_.find_node(target);
-  if (!target_id) return nestings;
-  const auto is_below_target = [&](NodeId node_id) { return nodes_.is_ancestor(*target_id, node_id); };
-  for (const NodeId node_id : leased_names.list_parents(is_below_target))
-    add_nesting({node_id, *target_id, LeasedSource::kEntryOfNode});
-  return nestings;
-}
 
 bool RenameCycleDetector::is_leased(const Nesting& nesting) {
   NodeId node_id = nesting.node_id;
@@ -76,30 +50,97 @@ Task<bool> RenameCycleDetector::is_outdated(Nesting nesting) {
   co_return false;
 }
 
-Task<Status> RenameCycleDetector::check_lookup(pid_t thread_id, NodeLink link,
-                                               const LeasedNames& leased_names) {
-  // The kernel repeats a lookup that has invalidated a cached name.
-  if (const Correction* correction = pending_corrections_.find(thread_id);
-      correction != nullptr && correction->refused_link == link)
-    co_return make_cycle_error(link);
-  bool may_lease_source = names_.get_leases().is_enabled();
-  if (const Retry* found = retries_.find(thread_id); found != nullptr && get_time() < found->end_time) {
-    const Retry retry = *found;
-    retries_.insert(thread_id, {retry.refused_link, retry.end_time});
-    may_lease_source = false;
+RenameCycleDetector::Retry* RenameCycleDetector::count_retry_request(pid_t thread_id) {
+  const Retry* found = retries_.find(thread_id);
+  if (found == nullptr || found->remaining_request_count == 0) return nullptr;
+  // The getattr before the lookup of the source must not be omitted.
+  kernel_leases_.suspend_directory_caching();
+  Retry& retry = retries_.find_or_insert(thread_id);
+  --retry.remaining_request_count;
+  return &retry;
+}
+
+void RenameCycleDetector::record_rename(pid_t thread_id) {
+  last_links_.erase(thread_id);
+  if (retries_.find(thread_id) != nullptr) retries_.find_or_insert(thread_id).remaining_request_count = 0;
+}
+
+RenameCycleDetector::Lookup RenameCycleDetector::begin_lookup(pid_t thread_id, const NodeLink& link,
+                                                              LeasedNames leased_names) {
+  Lookup lookup{thread_id, link};
+  if (const NodeLink* last = last_links_.find(thread_id);
+      last != nullptr && last->parent_id != link.parent_id)
+    lookup.source = *last;
+  last_links_.insert(thread_id, link);
+  if (Retry* retry = count_retry_request(thread_id)) {
     // Any other lookup follows the permission check of its own directory. That of a rename's source follows
     // the check of the target's directory.
-    const NodeLink* source = last_links_.find(thread_id);
-    if (retry.checked_node_id == retry.refused_link.parent_id && link.parent_id != retry.checked_node_id) {
-      co_await retire_outdated_ancestor(link, retry.checked_node_id);
-    } else if (source != nullptr && (link == retry.refused_link || *source == retry.refused_link)) {
-      co_await retire_outdated_ancestor(link, source->parent_id);
+    const NodeId checked_node_id = std::exchange(retry->checked_node_id, 0);
+    lookup.other_parent_id = lookup.source ? lookup.source->parent_id : checked_node_id;
+    if (retry->has_reached_link && link != retry->refused_link) retry->remaining_request_count = 0;
+    retry->has_reached_link |= link == retry->refused_link;
+    return lookup;
+  }
+  const Retry* retry = retries_.find(thread_id);
+  lookup.may_lease_source =
+      names_.get_leases().is_enabled() && (retry == nullptr || get_time() >= retry->unleased_end_time);
+  if (lookup.may_lease_source && !RIDGE_IS_BUG_PLANTED("cycle-check-ignores-leased-source"))
+    lookup.leased_names = std::move(leased_names);
+  return lookup;
+}
+
+Task<Status> RenameCycleDetector::check_source(const Lookup& lookup) {
+  // The kernel repeats a lookup that has invalidated a cached name.
+  if (const Correction* correction = pending_corrections_.find(lookup.thread_id);
+      correction != nullptr && correction->refused_link == lookup.link)
+    co_return make_cycle_error(lookup.link);
+  const NodeId parent_id = lookup.link.parent_id;
+  std::vector<Nesting> nestings;
+  if (const auto source =
+          lookup.source ? thread_lookups_.find_lookup(lookup.thread_id, *lookup.source) : std::nullopt;
+      source && source->node_id != 0 && nodes_.is_ancestor(source->node_id, parent_id))
+    nestings.push_back({parent_id, source->node_id});
+  if (lookup.leased_names.tables.front()) {
+    // The highest one covers the others.
+    const auto ancestor_ids = nodes_.list_ancestors(parent_id);
+    for (const NodeId ancestor_id : std::views::reverse(ancestor_ids)) {
+      if (lookup.leased_names.list_links(nodes_.get_inode_id(ancestor_id)).empty()) continue;
+      nestings.push_back({parent_id, ancestor_id, LeasedSource::kAncestor});
+      break;
     }
   }
-  std::vector<Nesting> nestings =
-      list_nestings(last_links_.find(thread_id), link, may_lease_source ? leased_names : LeasedNames());
-  last_links_.insert(thread_id, link);
-  if (nestings.empty() || !co_await inspector_.may_rename(thread_id)) co_return {};
+  if (nestings.empty()) co_return {};
+  co_return co_await check_nestings(lookup, std::move(nestings));
+}
+
+Task<Status> RenameCycleDetector::check_directory(const Lookup& lookup, InodeId directory_id) {
+  // The kernel may have it under another name.
+  const std::optional<NodeId> node_id = nodes_.find_child(lookup.link.parent_id, directory_id);
+  if (!node_id) co_return {};
+  if (lookup.other_parent_id != 0) {
+    // The correction has failed. The kernel finds no cycle if the lookup returns a new node.
+    if (co_await is_outdated({lookup.other_parent_id, *node_id}) &&
+        nodes_.is_ancestor(*node_id, lookup.other_parent_id))
+      nodes_.retire_node(*node_id);
+    co_return {};
+  }
+  const auto is_descendant = [&](NodeId other_id) { return nodes_.is_ancestor(*node_id, other_id); };
+  std::vector<Nesting> nestings;
+  if (lookup.source && is_descendant(lookup.source->parent_id))
+    nestings.push_back({lookup.source->parent_id, *node_id});
+  for (const NodeId parent_id : lookup.leased_names.list_parents(is_descendant))
+    nestings.push_back({parent_id, *node_id, LeasedSource::kEntryOfNode});
+  if (nestings.empty()) co_return {};
+  co_return co_await check_nestings(lookup, std::move(nestings));
+}
+
+Task<Status> RenameCycleDetector::check_nestings(const Lookup& lookup, std::vector<Nesting> nestings) {
+  const pid_t thread_id = lookup.thread_id;
+  const NodeLink& link = lookup.link;
+  std::erase_if(nestings, [this](const Nesting& nesting) { return is_leased(nesting); });
+  if (nestings.empty() || RIDGE_IS_BUG_PLANTED("outdated-cycle-not-detected") ||
+      !co_await inspector_.may_rename(thread_id))
+    co_return {};
   Correction correction{link};
   for (Nesting& nesting : nestings) {
     if (!co_await is_outdated(nesting) || !nodes_.is_ancestor(nesting.ancestor_id, nesting.node_id)) continue;
@@ -109,7 +150,7 @@ Task<Status> RenameCycleDetector::check_lookup(pid_t thread_id, NodeLink link,
   }
   if (correction.nestings.empty()) co_return {};
   // With leases, the lookups do not show that an unknown call is a rename. mkdir(2) would return the ESTALE.
-  if (may_lease_source && !co_await inspector_.inspect_path_call(thread_id) &&
+  if (lookup.may_lease_source && !co_await inspector_.inspect_path_call(thread_id) &&
       co_await directory_refresher_.probe_rename_mutex())
     co_return {};
   RIDGE_RECORD_BRANCH("lookup refused for an outdated cycle");
@@ -120,8 +161,10 @@ Task<Status> RenameCycleDetector::check_lookup(pid_t thread_id, NodeLink link,
 
 Task<> RenameCycleDetector::prepare_getattr(pid_t thread_id, NodeId node_id) {
   last_links_.erase(thread_id);
-  if (const Retry* retry = retries_.find(thread_id); retry != nullptr && get_time() < retry->end_time)
-    retries_.insert(thread_id, {retry->refused_link, retry->end_time, node_id});
+  if (Retry* retry = count_retry_request(thread_id)) {
+    retry->checked_node_id = node_id;
+    if (retry->has_reached_link) retry->remaining_request_count = 0;
+  }
   const Correction* pending = pending_corrections_.find(thread_id);
   if (pending == nullptr) co_return;
   const Correction correction = *pending;
@@ -141,14 +184,10 @@ Task<> RenameCycleDetector::prepare_getattr(pid_t thread_id, NodeId node_id) {
   }
   const TimePoint end_time = kernel_leases_.suspend_directory_caching();
   co_await kernel_leases_.get_names().wait_for_all_names();
-  retries_.insert(thread_id, {correction.refused_link, end_time, node_id});
-}
-
-Task<> RenameCycleDetector::retire_outdated_ancestor(NodeLink link, NodeId node_id) {
-  const std::optional<NodeId> ancestor_id = nodes_.find_node(link);
-  if (ancestor_id && co_await is_outdated({node_id, *ancestor_id}) &&
-      nodes_.is_ancestor(*ancestor_id, node_id))
-    nodes_.retire_node(*ancestor_id);
+  retries_.insert(thread_id, {.refused_link = correction.refused_link,
+                              .remaining_request_count = kMaxRetryRequestCount,
+                              .checked_node_id = node_id,
+                              .unleased_end_time = end_time});
 }
 
 }  // namespace ridge

@@ -10,6 +10,7 @@
 #include "vfs/directory_refresher.h"
 #include "vfs/kernel_cache.h"
 #include "vfs/rename_races.h"
+#include "vfs/thread_lookups.h"
 
 namespace ridge {
 
@@ -20,19 +21,35 @@ namespace ridge {
 class RenameCycleDetector {
  public:
   using LeasedNames = RenameRaceDetector::LeasedNames;
+  // A lookup, which may be that of a rename's source or target.
+  struct Lookup {
+    pid_t thread_id = 0;
+    NodeLink link;
+    std::optional<NodeLink> source;  // Of the thread's previous request, if that was a lookup.
+    bool may_lease_source = false;
+    LeasedNames leased_names;
+    // In a retry, the directory of the rename's other name. Zero for any other lookup.
+    NodeId other_parent_id = 0;
+  };
 
-  RenameCycleDetector(NamespaceClient& names, DirectoryNodes& nodes, KernelCache& kernel_cache,
-                      CallerInspector& inspector, KernelLeases& kernel_leases,
+  RenameCycleDetector(NamespaceClient& names, DirectoryNodes& nodes, const ThreadLookups& thread_lookups,
+                      KernelCache& kernel_cache, CallerInspector& inspector, KernelLeases& kernel_leases,
                       DirectoryRefresher& directory_refresher)
       : names_(names),
         nodes_(nodes),
+        thread_lookups_(thread_lookups),
         kernel_cache_(kernel_cache),
         inspector_(inspector),
         kernel_leases_(kernel_leases),
         directory_refresher_(directory_refresher) {}
 
-  // Call it for each lookup. It asks a shard only if the kernel may find a cycle.
-  Task<Status> check_lookup(pid_t thread_id, NodeLink link, const LeasedNames& leased_names);
+  // Call the first two for each lookup, and the third before a node is chosen for the directory that it has
+  // found. They ask a shard only if the kernel may find a cycle.
+  Lookup begin_lookup(pid_t thread_id, const NodeLink& link, LeasedNames leased_names);
+  Task<Status> check_source(const Lookup& lookup);
+  Task<Status> check_directory(const Lookup& lookup, InodeId directory_id);
+  // Call it for each FUSE_RENAME.
+  void record_rename(pid_t thread_id);
   // Call it for each getattr, before anything is read from DirectoryNodes.
   Task<> prepare_getattr(pid_t thread_id, NodeId node_id);
 
@@ -50,18 +67,20 @@ class RenameCycleDetector {
     NodeLink refused_link;
     std::vector<Nesting> nestings;
   };
-  // The time after a correction. The kernel uses no leased name, so it looks up the source of each rename.
+  // The kernel's repetition of a refused call, which looks up each name. A pause of the mount or of a shard
+  // can make it last for any time, so its requests show its end.
   struct Retry {
     NodeLink refused_link;
-    TimePoint end_time;
-    NodeId checked_node_id = 0;  // Of the thread's last request, if that was a getattr.
+    uint32_t remaining_request_count = 0;  // Zero once it has ended.
+    bool has_reached_link = false;
+    NodeId checked_node_id = 0;   // Of the thread's last request, if that was a getattr.
+    TimePoint unleased_end_time;  // Until then the kernel uses no leased name in later calls either.
   };
 
-  // Omits those that leases confirm.
-  std::vector<Nesting> list_nestings(const NodeLink* source, const NodeLink& target,
-                                     const LeasedNames& leased_names);
-  // For a node that the kernel could not move. It finds no cycle if the lookup of `link` returns a new node.
-  Task<> retire_outdated_ancestor(NodeLink link, NodeId node_id);
+  // Returns null unless the thread's request belongs to a retry.
+  Retry* count_retry_request(pid_t thread_id);
+  // Returns ESTALE if one of `nestings` is outdated.
+  Task<Status> check_nestings(const Lookup& lookup, std::vector<Nesting> nestings);
   // Returns true if leases show that no directory between the two nodes has moved.
   bool is_leased(const Nesting& nesting);
   // Returns true if the shards show that the cycle may not exist, and false also if one does not answer.
@@ -69,6 +88,7 @@ class RenameCycleDetector {
 
   NamespaceClient& names_;
   DirectoryNodes& nodes_;
+  const ThreadLookups& thread_lookups_;
   KernelCache& kernel_cache_;
   CallerInspector& inspector_;
   KernelLeases& kernel_leases_;

@@ -26,18 +26,23 @@ bool SpecialInodeTable::has_recent_lookup(InodeId inode_id) const {
 }
 
 Result<Attributes> SpecialInodeTable::change_unlinked_inode(InodeId inode_id, const AttributeChange& change) {
-  std::optional<Attributes> attributes = find_attributes(inode_id);
-  if (!attributes) return make_error(ErrorCode::kStaleHandle, "inode {} does not exist", inode_id);
+  const std::optional<Attributes> recorded = find_attributes(inode_id);
+  if (!recorded) return make_error(ErrorCode::kStaleHandle, "inode {} does not exist", inode_id);
+  const Attributes attributes = change_unlinked_attributes(*recorded, change);
+  update_attributes(attributes);
+  return attributes;
+}
+
+Attributes change_unlinked_attributes(Attributes attributes, const AttributeChange& change) {
   const WallTime now = get_runtime().get_wall_time();
-  attributes->user_id = change.user_id.value_or(attributes->user_id);
-  attributes->group_id = change.group_id.value_or(attributes->group_id);
-  attributes->mode = change.mode.value_or(attributes->mode);
-  if (change.access_time) attributes->access_time = change.access_time->time.value_or(now);
-  if (change.modification_time) attributes->modification_time = change.modification_time->time.value_or(now);
-  attributes->change_time = now;
-  attributes->link_count = 0;
-  update_attributes(*attributes);
-  return *attributes;
+  attributes.user_id = change.user_id.value_or(attributes.user_id);
+  attributes.group_id = change.group_id.value_or(attributes.group_id);
+  attributes.mode = change.mode.value_or(attributes.mode);
+  if (change.access_time) attributes.access_time = change.access_time->time.value_or(now);
+  if (change.modification_time) attributes.modification_time = change.modification_time->time.value_or(now);
+  attributes.change_time = now;
+  attributes.link_count = 0;
+  return attributes;
 }
 
 }  // namespace ridge

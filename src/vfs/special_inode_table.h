@@ -48,4 +48,7 @@ class SpecialInodeTable {
   absl::flat_hash_map<InodeId, Entry> entries_;
 };
 
+// Returns the result of a setattr of an inode that only the kernel still has.
+Attributes change_unlinked_attributes(Attributes attributes, const AttributeChange& change);
+
 }  // namespace ridge

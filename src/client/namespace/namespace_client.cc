@@ -19,6 +19,16 @@ constexpr Duration kRegistrationInterval = 60s;
 
 bool is_read_only(const OpenOptions& open) { return (open.access & ~kReadAccess) == 0; }
 
+// For a user key, a shard checks the ancestors of a name's directory first, and reports its removal as
+// kStaleHandle.
+template <typename Request, typename Reply>
+void convert_stale_directory_error(const Request& request, Result<Reply>& reply) {
+  if (!reply.has_error_code(ErrorCode::kStaleHandle)) return;
+  reply = request.header.credentials.assumed_path.empty()
+              ? make_missing_directory_error(request.directory_id)
+              : Error{ErrorCode::kStalePath, reply.error().message};
+}
+
 }  // namespace
 
 std::optional<InodeReply> NamespaceClient::open_leased_inode(const Credentials& credentials, InodeId inode_id,
@@ -66,6 +76,7 @@ Task<Result<typename Request::Reply>> NamespaceClient::mutate_name(Request& requ
       request.header.name_set_id = leases_.add_to_name_set(request.new_directory_id, request.new_name);
     }
     auto reply = co_await caller_.send_mutation(shard_id, request);
+    convert_stale_directory_error(request, reply);
     directories_.erase_entry(request.directory_id, request.name);
     if (reply) scope.mark_as_applied();
     if (reply || !router_.update_route(request.directory_id, reply.error(), was_route_reset)) co_return reply;
@@ -97,6 +108,7 @@ Task<Result<InodeReply>> NamespaceClient::lookup_entry(Credentials credentials, 
     const ShardCaller::PendingOpen pending_open = begin_open(shard_id, open);
     LeaseCache::RequestStamp stamp;
     Result<InodeReply> reply = co_await leases_.call_read(shard_id, request, stamp);
+    convert_stale_directory_error(request, reply);
     finish_open(reply, open);
     directories_.record_entry(directory_id, request.name, reply);
     if (reply && reply->lease) {
@@ -167,6 +179,7 @@ Task<Result<InodeReply>> NamespaceClient::create(CreateRequest request) {
     request.should_reserve_ids |= std::exchange(reserved_ids_[shard_id].should_refill, false);
     Result<InodeReply> reply =
         co_await caller_.send_mutation(shard_id, request, /*is_fenced=*/true, &pending_open);
+    convert_stale_directory_error(request, reply);
     if (reply && reply->first_reserved_id != InodeId{}) {
       const uint64_t first_id = to_integer(reply->first_reserved_id);
       reserved_ids_[shard_id] = {first_id, first_id + kReservedIdCount, false,
@@ -276,6 +289,7 @@ Task<Result<DirectoryPage>> NamespaceClient::read_directory_page(ReadDirectoryRe
     const TimePoint send_time = get_time();
     Result<DirectoryPage> page =
         co_await caller_.call_read(router_.get_shard(request.directory_id, request.cursor), request);
+    convert_stale_directory_error(request, page);
     if (may_use_lease && page && page->next_cursor >= kEndCursor)
       leases_.insert_listing(send_time, request.directory_id, *page);
     if (page || !router_.update_route(request.directory_id, page.error(), was_route_reset)) co_return page;

@@ -9,6 +9,14 @@ namespace {
 
 bool is_dot_name(std::string_view name) { return name == "." || name == ".."; }
 
+// For a directory that a lookup has just found.
+Task<Result<InodeReply>> fetch_directory(NamespaceClient& client, const Credentials& credentials,
+                                         InodeId directory_id, OpenOptions open = {}) {
+  Result<InodeReply> reply = co_await client.get_inode(credentials, directory_id, open);
+  if (reply.has_error_code(ErrorCode::kStaleHandle)) co_return make_missing_directory_error(directory_id);
+  co_return reply;
+}
+
 // Walks a path, one component at a time.
 class PathWalker {
  public:
@@ -62,8 +70,9 @@ class PathWalker {
   Task<Status> resolve_component(const std::string& name) {
     if (name == ".") co_return {};
     if (name == "..") {
-      RIDGE_CO_ASSIGN(const InodeReply directory,
-                      co_await client_.get_inode(credentials_, directory_id_, {.access = kExecuteAccess}));
+      RIDGE_CO_ASSIGN(
+          const InodeReply directory,
+          co_await fetch_directory(client_, credentials_, directory_id_, {.access = kExecuteAccess}));
       directory_id_ = directory.attributes.parent_id;
       directory_path_ += "/..";
       co_return {};
@@ -118,7 +127,7 @@ Task<Result<InodeReply>> resolve_path(NamespaceClient& client, Credentials crede
   RIDGE_CO_TRY(walker.push_path(path));
   while (true) {
     RIDGE_CO_ASSIGN(const Link link, co_await walker.walk_to_last_name());
-    if (link.name.empty()) co_return co_await client.get_inode(credentials, link.directory_id, open);
+    if (link.name.empty()) co_return co_await fetch_directory(client, credentials, link.directory_id, open);
     RIDGE_CO_ASSIGN(InodeReply reply,
                     co_await client.lookup(credentials, link.directory_id, link.name, open));
     const FileType type = reply.attributes.type;
@@ -162,7 +171,11 @@ Task<Result<Attributes>> make_directories(NamespaceClient& client, Credentials c
   for (const std::string& name : names) {
     prefix.append("/").append(name);
     Result<InodeReply> reply;
-    if (!is_dot_name(name)) reply = co_await client.lookup_entry(credentials, directory_id, name);
+    if (!is_dot_name(name)) {
+      auto lookup = &name == &names.back() ? client.lookup(credentials, directory_id, name)
+                                           : client.lookup_entry(credentials, directory_id, name);
+      reply = co_await lookup;
+    }
     if (reply.has_error_code(ErrorCode::kNotFound)) {
       // As mkdir(1) does, so that the owner can create the next component.
       const uint32_t intermediate_bits = &name == &names.back() ? 0 : 0300;
@@ -175,9 +188,10 @@ Task<Result<Attributes>> make_directories(NamespaceClient& client, Credentials c
       reply = co_await resolve_path(client, credentials, prefix + "/");
     }
     RIDGE_CO_TRY(reply);
+    if (&name == &names.back()) co_return reply->attributes;
     directory_id = reply->attributes.inode_id;
   }
-  RIDGE_CO_ASSIGN(const InodeReply directory, co_await client.get_inode(credentials, directory_id));
+  RIDGE_CO_ASSIGN(const InodeReply directory, co_await client.get_inode(credentials, kRootInode));
   co_return directory.attributes;
 }
 

@@ -1,5 +1,6 @@
 #include "meta/namespace/planning.h"
 
+#include "base/simulation_hooks.h"
 #include "meta/namespace/changes.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
@@ -72,6 +73,18 @@ Task<Result<Attributes>> inspect_inode(Namespace& services, Plan& plan, InodeId 
   const Result<Inode> inode = load_unlocked_inode(services.shard, *transaction, inode_id);
   if (!inode) co_return refuse_to_wait(services.shard, inode.error());
   co_return get_attributes(*inode);
+}
+
+Task<Result<bool>> has_directory_moved(Namespace& services, Plan& plan, InodeId expected_id,
+                                       const InspectEntryReply& inspection) {
+  if (expected_id == InodeId{} || expected_id == inspection.entry.inode_id ||
+      RIDGE_IS_BUG_PLANTED("change-ignores-kernel-directory"))
+    co_return false;
+  const Result<Attributes> directory = co_await inspect_inode(services, plan, expected_id);
+  if (directory.has_error_code(ErrorCode::kStaleHandle)) co_return false;
+  RIDGE_CO_TRY(directory);
+  RIDGE_RECORD_BRANCH("directory moved since its lookup");
+  co_return true;
 }
 
 ShardId get_entry_shard(const Namespace& services, const Link& link, const InspectEntryReply& inspection) {

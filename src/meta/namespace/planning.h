@@ -12,6 +12,9 @@ Result<InspectEntryReply> inspect_own_entry(Namespace& services, Plan& plan, con
 // Reads a name on any shard.
 Task<Result<InspectEntryReply>> inspect_entry(Namespace& services, Plan& plan, const Link& link);
 Task<Result<Attributes>> inspect_inode(Namespace& services, Plan& plan, InodeId inode_id);
+// True if the directory `expected_id` still exists, and is not the inode of `inspection`. False for zero.
+Task<Result<bool>> has_directory_moved(Namespace& services, Plan& plan, InodeId expected_id,
+                                       const InspectEntryReply& inspection);
 Task<Result<InspectEntryReply>> handle_inspect_entry(Namespace& services, const Identity& identity,
                                                      InspectEntryRequest request);
 

@@ -8,6 +8,9 @@ Task<Status> plan_remove(Namespace& services, Plan& plan, const RemoveRequest& r
   const Link link{request.directory_id, request.name};
   RIDGE_CO_ASSIGN(const InspectEntryReply inspection, inspect_own_entry(services, plan, link));
   if (!inspection.entry.exists()) co_return make_not_found_error(link.name);
+  RIDGE_CO_ASSIGN(const bool has_moved,
+                  co_await has_directory_moved(services, plan, request.expected_id, inspection));
+  if (has_moved) co_return make_not_found_error(link.name);
   RIDGE_CO_TRY(check_access(plan.caller, inspection.directory, kWriteAccess));
   if (inspection.entry.is_directory() != request.is_directory) {
     co_return request.is_directory ? make_not_directory_error(link.name) : make_is_directory_error(link.name);

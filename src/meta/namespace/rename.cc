@@ -28,6 +28,9 @@ Task<Status> plan_rename(Namespace& services, Plan& plan, const RenameRequest& r
   const Link destination_link{request.new_directory_id, request.new_name};
   RIDGE_CO_ASSIGN(const InspectEntryReply source, inspect_own_entry(services, plan, source_link));
   if (!source.entry.exists()) co_return make_not_found_error(source_link.name);
+  RIDGE_CO_ASSIGN(const bool has_source_moved,
+                  co_await has_directory_moved(services, plan, request.expected_id, source));
+  if (has_source_moved) co_return make_not_found_error(source_link.name);
   const bool moves_directory =
       source.entry.is_directory() && request.directory_id != request.new_directory_id;
   if (moves_directory) RIDGE_CO_TRY(co_await lock_directory_move(services, plan, request));
@@ -35,6 +38,12 @@ Task<Status> plan_rename(Namespace& services, Plan& plan, const RenameRequest& r
                   co_await inspect_entry(services, plan, destination_link));
   if (destination.entry.exists() && request.mode != RenameMode::kReplace) {
     co_return make_exists_error(destination_link.name);
+  }
+  RIDGE_CO_ASSIGN(const bool has_target_moved,
+                  co_await has_directory_moved(services, plan, request.expected_target_id, destination));
+  if (has_target_moved) {
+    co_return make_error(ErrorCode::kStalePath, "directory inode {} no longer has the name {}",
+                         request.expected_target_id, quote_name(destination_link.name));
   }
   const bool is_exclusive_move = plan.directory_move_lock_id.has_value();
   if (plan.shared_move_lock) plan.unchecked_move = {source.entry.inode_id, request.new_directory_id};

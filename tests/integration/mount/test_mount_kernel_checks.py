@@ -80,8 +80,8 @@ def test_former_parent_moves_into_a_directory_that_has_two_nodes(roots):
     (root / "parent/child").mkdir(parents=True)
     with open_descriptor(root / "parent/child", os.O_RDONLY) as child:
         (other_root / "parent/child").rename(other_root / "child")
-        # This call is not repeated after ESTALE, so its lookups move no node.
-        os.mkdir(root / "child/sibling")
+        # The mount does not follow a mkdir with a trailing slash, so its lookups move no node.
+        os.mkdir(f"{root}/child/sibling/")
         with open_descriptor(root / "child/sibling", os.O_RDONLY):
             os.rename(root / "parent", "moved", dst_dir_fd=child)
     assert sorted(os.listdir(other_root / "child")) == ["moved", "sibling"]
@@ -109,8 +109,8 @@ def test_rename_of_a_leased_name_follows_a_move(start_cluster, is_source_ancesto
             children.append(stack.enter_context(open_descriptor(root / name / "parent/child", os.O_RDONLY)))
             (other_root / name / "parent/child").rename(other_root / name / "child")
             if has_two_nodes:
-                # This call is not repeated after ESTALE, so its lookups move no node.
-                os.mkdir(root / name / "child/sibling")
+                # The mount does not follow a mkdir with a trailing slash, so its lookups move no node.
+                os.mkdir(f"{root}/{name}/child/sibling/")
                 stack.enter_context(open_descriptor(root / name / "child/sibling", os.O_RDONLY))
         executor = stack.enter_context(ThreadPoolExecutor(1))
         for name, child in zip(names, children):
@@ -134,8 +134,8 @@ def open_moved_directory(cluster: Cluster, mount_point: Path, mode: str) -> Iter
     with (mount_without_caller_access(cluster, mount_point, "-o", mode) as root,
           open_descriptor(root / "top/parent/child", os.O_RDONLY) as child):
         (other_root / "top/parent/child").rename(other_root / "top/child")
-        # This call is not repeated after ESTALE, so its lookups move no node.
-        os.mkdir(root / "top/child/sibling")
+        # The mount does not follow a mkdir with a trailing slash, so its lookups move no node.
+        os.mkdir(f"{root}/top/child/sibling/")
         with open_descriptor(root / "top/child/sibling", os.O_RDONLY):
             yield child
 

@@ -148,7 +148,7 @@ def test_default_client_answers_no_read_without_the_metadata_service(
 def test_option_deferred_creates_defers_no_create(shared_cluster: Cluster, directories: tuple[Path, Path],
                                                   mount_point: Path) -> None:
     """The option of 0.5.0 is still accepted. A create changes its directory's time when the shard has it."""
-    shared_cluster.run("mount", "-o", "deferred_creates", mount_point)
+    shared_cluster.run("mount", "-o", "leases,deferred_creates", mount_point)
     directory = mount_point / directories[0].name
     for index in range(100):
         modification_time_ns = directory.stat().st_mtime_ns

@@ -6,7 +6,6 @@ import time
 from pathlib import Path
 
 import pytest
-from known_issues import check_outcome, mark_known_issue
 from mount_support import mount_in_foreground, pause_processes
 
 EXERCISER_PATH = Path(__file__).with_name("moved_directory_exerciser.py")
@@ -14,7 +13,6 @@ EXERCISER_PATH = Path(__file__).with_name("moved_directory_exerciser.py")
 
 @pytest.mark.slow
 @pytest.mark.parametrize("pause_s", [0, 2.2])
-@mark_known_issue("a legal rename gives EINVAL, and a paused one ESTALE", is_deterministic=False)
 def test_calls_through_moved_directories(start_cluster, mount_point, tmp_path, pause_s: float) -> None:
     cluster = start_cluster(storage_count=2)
     mount_process, other_root = mount_in_foreground(cluster, mount_point, "-o", "leases"), cluster.mount()
@@ -27,7 +25,4 @@ def test_calls_through_moved_directories(start_cluster, mount_point, tmp_path, p
         with pause_processes(mount_process.pid):
             time.sleep(pause_s)
     assert all(worker.returncode == 0 for worker in workers)
-    results = set((tmp_path / "output").read_text().split())
-    known_results = ("rename:EINVAL!=ok", *(["rename:ESTALE"] if pause_s else []))
-    assert {result for result in results if not result.startswith(known_results)} == {"same"}
-    check_outcome(results, {"same"})
+    assert set((tmp_path / "output").read_text().split()) == {"same"}

@@ -27,6 +27,8 @@ FIRST_CALLS = {
     "stat": os.stat,
     "access": lambda path: os.access(path, os.R_OK),
     "mkdir": lambda path: os.mkdir(path / "logs"),
+    "makedirs": lambda path: path.mkdir(exist_ok=True),
+    "chmod": lambda path: path.chmod(0o755),
     "create": lambda path: open(path / "log", "w").close(),
 }
 KNOWN_ISSUE = mark_known_issue("getcwd and .. keep the former parent of a moved directory")
@@ -51,9 +53,11 @@ def check_parent_after_move(root: Path, other_root: Path) -> Iterator[None]:
     ("noleases", "stat", True),
     ("noleases", "create", False),
     pytest.param("noleases", "create", True, marks=KNOWN_ISSUE),
-    pytest.param("noleases", "access", False, marks=KNOWN_ISSUE),
-    pytest.param("noleases", "mkdir", False, marks=KNOWN_ISSUE),
-    pytest.param("leases", "mkdir", False, marks=KNOWN_ISSUE),
+    ("noleases", "access", False),
+    ("noleases", "mkdir", False),
+    ("leases", "mkdir", False),
+    ("noleases", "makedirs", False),
+    ("noleases", "chmod", False),
 ])
 def test_parent_follows_a_move_after_any_first_call(start_cluster, mode: str, first_call: str,
                                                     is_name_cached: bool) -> None:

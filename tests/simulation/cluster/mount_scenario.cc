@@ -235,6 +235,7 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name,
   get_hooks().fastest_meta_clock = {};
   const bool is_for_leases = draw_boolean(0.25);
   const bool is_for_owners = !is_for_leases && draw_boolean(0.15);
+  const bool is_for_directories = !is_for_owners && (draw_boolean(0.2) || getenv("NAMES_FORCE"));
   Scenario scenario = draw_mount_scenario(is_for_leases);
   if (is_for_owners && draw_boolean(0.3)) {
     scenario.duration = 3 * kOwnerWatchLifetime;
@@ -250,12 +251,15 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name,
                                     make_mount_contents_workload(scenario),
                                     make_mount_mode_workload(scenario),
                                     make_mount_lease_workload(),
-                                    make_mount_owner_workload(scenario)};
+                                    make_mount_owner_workload(scenario),
+                                    make_mount_move_workload(),
+                                    make_mount_removal_workload(scenario)};
   const std::array<std::vector<size_t>, 5> index_sets = {{{0}, {0, 1, 3}, {2}, {2}, {0, 1, 2}}};
   const std::array<std::vector<size_t>, 4> lease_index_sets = {{{4}, {4}, {4}, {1}}};
   std::vector<MountWorkload*> workloads;
   std::vector<size_t> indexes = is_for_leases ? draw_element(lease_index_sets) : draw_element(index_sets);
   if (is_for_owners) indexes = {5};
+  if (is_for_directories) indexes = {is_for_leases ? 6 : draw_value<size_t>({6, 7})};
   for (const size_t index : indexes) {
     workloads.push_back(all_workloads.at(index).get());
     CO_ASSERT_OK(co_await workloads.back()->create_files(*client));

@@ -28,6 +28,10 @@ class MountWorkload : public Workload {
 
 // Walks paths while other mounts and clients rename, replace, remove and chmod their directories.
 std::unique_ptr<MountWorkload> make_mount_path_workload(const Scenario& scenario);
+// Makes calls in working directories that a client has moved, one at a time, and compares a model.
+std::unique_ptr<MountWorkload> make_mount_move_workload();
+// Removes and replaces directories while a client moves or removes them.
+std::unique_ptr<MountWorkload> make_mount_removal_workload(const Scenario& scenario);
 // Checks permissions while clients change the mode.
 std::unique_ptr<MountWorkload> make_mount_mode_workload(const Scenario& scenario);
 // Changes the mode of open directories and a FIFO as their owner, while mounts and clients change that owner.

@@ -29,6 +29,7 @@ struct Inode {
   bool has_invalid_times = false;            // The kernel has changed it. Its permissions stay valid.
   uint64_t lookup_count = 0;
   bool is_permanent = false;  // Its entry and attributes need no request.
+  bool is_dead = false;       // S_DEAD: an rmdir or rename has removed the directory.
   bool is_resizing = false;   // FUSE_I_SIZE_UNSTABLE.
   Semaphore lock{kExclusiveLockCount};
   std::weak_ptr<Entry> directory_entry;                  // A directory has at most one.

@@ -8,13 +8,13 @@ namespace ridge::kernel {
 
 using enum SystemCall::Kind;
 
-namespace {
-
-std::optional<PathCall::Path> parse_path(const std::string& text) {
-  PathCall::Path path{kRootInode};
+std::optional<PathCall::Path> Thread::parse_path(const std::string& text) const {
+  const Entry& start = *get_start_entry(text);
+  PathCall::Path path{start.parent ? start.inode->attributes.inode_id : kRootInode};
   uint32_t dot_count = 0;
-  for (const std::vector<std::string> names = absl::StrSplit(text, '/'); const std::string& name : names) {
-    if (name.empty()) return std::nullopt;
+  for (const std::vector<std::string> names = absl::StrSplit(text.substr(text.starts_with('/') ? 1 : 0), '/');
+       const std::string& name : names) {
+    if (name.empty() || name == "..") return std::nullopt;
     if (name == ".") {
       ++dot_count;
     } else {
@@ -24,9 +24,8 @@ std::optional<PathCall::Path> parse_path(const std::string& text) {
   return dot_count > 0 ? std::nullopt : std::optional(path);
 }
 
-// ProcInspector::inspect_path_call(). `new_path` is that of a rename.
-SystemCall describe_call(SystemCall call, PathCallKind kind, const std::string& path,
-                         const std::string& new_path = "") {
+SystemCall Thread::describe_call(SystemCall call, PathCallKind kind, const std::string& path,
+                                 const std::string& new_path) const {
   // All calls of one kind have the same registers, which is the worst case.
   call.register_hash = 1 + static_cast<uint64_t>(kind) + (static_cast<uint64_t>(call.kind) << 8) +
                        (static_cast<uint64_t>(call.open_flags) << 16);
@@ -36,8 +35,6 @@ SystemCall describe_call(SystemCall call, PathCallKind kind, const std::string& 
   if (first && second) call.path_call = {kind, *first, *second, call.open_flags, call.register_hash};
   return call;
 }
-
-}  // namespace
 
 template <typename Function, typename... Arguments>
 std::invoke_result_t<Function, Thread&, Arguments&...> Thread::run_with_retry(SystemCall call,
@@ -95,6 +92,7 @@ Task<Status> Thread::try_mkdir(const std::string& path, uint32_t mode) {
   RIDGE_CO_ASSIGN(const auto entry, co_await look_up_locked({name.parent, name.name, /*needs_lookup=*/true}));
   may_retry_ = true;
   if (entry) co_return make_system_error(EEXIST, path);
+  if (directory.is_dead) co_return make_system_error(ENOENT, path);
   RIDGE_CO_TRY(co_await check_permission(directory, W_OK | X_OK));
   RIDGE_CO_ASSIGN(const Reply reply,
                   co_await send_request(directory, &Dispatcher::start_mkdir, name.name.c_str(), mode));
@@ -143,6 +141,7 @@ Task<Status> Thread::try_remove(const std::string& path, bool is_directory) {
   const Semaphore::Permit lock = co_await entry->inode->lock_exclusive();
   RIDGE_CO_TRY(co_await send_request(
       directory, is_directory ? &Dispatcher::start_rmdir : &Dispatcher::start_unlink, name.name.c_str()));
+  entry->inode->is_dead = is_directory;
   kernel_.cache.advance_version(*entry->inode);
   directory.has_invalid_times = entry->inode->has_invalid_times = true;
   kernel_.cache.invalidate_entry(*entry);
@@ -178,6 +177,7 @@ Task<Status> Thread::rename_locked(const Name& source, const Name& destination) 
   if (!entry) co_return make_system_error(ENOENT, source.name);
   RIDGE_CO_ASSIGN(const auto target,
                   co_await look_up_locked({destination.parent, destination.name, /*needs_lookup=*/true}));
+  if (destination.parent->inode->is_dead) co_return make_system_error(ENOENT, destination.name);
   if (entry->is_ancestor_of(*destination.parent)) co_return make_system_error(EINVAL, source.name);
   if (target && target->is_ancestor_of(*source.parent))
     co_return make_system_error(ENOTEMPTY, destination.name);
@@ -195,6 +195,7 @@ Task<Status> Thread::rename_locked(const Name& source, const Name& destination) 
   RIDGE_CO_TRY(co_await send_request(*source.parent->inode, &Dispatcher::start_rename, source.name.c_str(),
                                      destination.parent->inode->node_id, destination.name.c_str(), 0U));
   if (target) {
+    target->inode->is_dead = is_directory;
     kernel_.cache.advance_version(*target->inode);
     kernel_.cache.invalidate_entry(*target);
   }
@@ -227,6 +228,7 @@ Task<Result<File>> Thread::try_open(const std::string& path, int flags, uint32_t
 Task<Result<bool>> Thread::look_up_or_create(const Name& name, int flags, uint32_t mode, File& file) {
   Inode& directory = *name.parent->inode;
   const Semaphore::Permit lock = co_await directory.lock_exclusive();
+  if (directory.is_dead) co_return make_system_error(ENOENT, name.name);
   RIDGE_CO_ASSIGN(file.entry, co_await revalidate_entry(name));
   if (file.entry) co_return false;
   const Status permission = co_await check_permission(directory, W_OK | X_OK);

@@ -91,7 +91,7 @@ Task<Result<std::shared_ptr<Entry>>> Thread::add_entry(const Name& name, const R
 // fuse_lookup().
 Task<Result<std::shared_ptr<Entry>>> Thread::send_lookup(const Name& name) {
   Cache& cache = kernel_.cache;
-  if (is_cached_as_absent(name)) co_return std::shared_ptr<Entry>();
+  if (name.parent->inode->is_dead || is_cached_as_absent(name)) co_return std::shared_ptr<Entry>();
   cache.absent_names.erase({name.parent->inode->node_id, name.name});
   const auto lookup = cache.running_lookups.emplace(name.parent->inode->node_id, name.name).first;
   const absl::Cleanup finish_lookup = [&] {
@@ -125,6 +125,7 @@ Task<Result<std::shared_ptr<Entry>>> Thread::look_up_locked(const Name& name) {
 // walk_component().
 Task<Result<std::shared_ptr<Entry>>> Thread::look_up_name(const Name& name) {
   if (name.name.empty() || name.name == ".") co_return name.parent;
+  if (name.name == "..") co_return name.parent->parent ? name.parent->parent : name.parent;
   if (is_cached_as_absent(name)) co_return make_system_error(ENOENT, name.name);
   RIDGE_CO_ASSIGN(std::shared_ptr<Entry> entry, co_await revalidate_entry(name));
   if (entry) co_return entry;
@@ -136,7 +137,7 @@ Task<Result<std::shared_ptr<Entry>>> Thread::look_up_name(const Name& name) {
 
 // link_path_walk().
 Task<Result<Thread::Name>> Thread::walk_to_parent(const std::string& path) {
-  Name name{kernel_.cache.get_root()};
+  Name name{get_start_entry(path)};
   for (const std::vector<std::string> components = absl::StrSplit(path, '/', absl::SkipEmpty());
        const std::string& component : components) {
     RIDGE_CO_ASSIGN(name.parent, co_await look_up_name(name));
@@ -150,7 +151,10 @@ Task<Result<Thread::Name>> Thread::walk_to_parent(const std::string& path) {
 // filename_parentat(). It matters only for a call with two paths.
 Task<Result<Thread::Name>> Thread::walk_to_parent_with_retry(const std::string& path) {
   Result<Name> name = co_await walk_to_parent(path);
-  if (name.has_error_code(ErrorCode::kStaleHandle)) name = co_await walk_to_parent(path);
+  if (!name.has_error_code(ErrorCode::kStaleHandle)) co_return name;
+  const bool was_retry = std::exchange(is_retry_, true);
+  name = co_await walk_to_parent(path);
+  is_retry_ = was_retry;
   co_return name;
 }
 

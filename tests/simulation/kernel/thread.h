@@ -21,7 +21,8 @@ struct SystemCall {
 };
 
 // A thread of a program, or a helper thread of the mount. Its functions are system calls, which run one at a
-// time in the kernel's process. Paths are relative to the mount's root. A user's group id equals its user id.
+// time in the kernel's process. Absolute paths start at the mount's root. A user's group id equals its user
+// id.
 class Thread {
  public:
   explicit Thread(Kernel& kernel) : kernel_(kernel), id_(++kernel.last_thread_id) {
@@ -33,6 +34,8 @@ class Thread {
   pid_t get_id() const { return id_; }
   uint32_t get_user_id() const { return user_id_; }
   void set_user_id(uint32_t user_id) { user_id_ = user_id; }
+  // Null stands for the root. Unlike fchdir(), it sends no request.
+  void set_working_directory(std::shared_ptr<Entry> directory) { working_directory_ = std::move(directory); }
   const SystemCall& get_system_call() const { return call_; }
   // True while it has a reply that it has not applied.
   bool is_preempted() const { return is_preempted_; }
@@ -90,6 +93,13 @@ class Thread {
     call_ = std::move(call);
     return absl::Cleanup([this] { kernel_.cache.evict_inodes(); });
   }
+  const std::shared_ptr<Entry>& get_start_entry(const std::string& path) const {
+    return working_directory_ && !path.starts_with('/') ? working_directory_ : kernel_.cache.get_root();
+  }
+  std::optional<PathCall::Path> parse_path(const std::string& text) const;
+  // ProcInspector::inspect_path_call(). `new_path` is that of a rename.
+  SystemCall describe_call(SystemCall call, PathCallKind kind, const std::string& path,
+                           const std::string& new_path = "") const;
   template <typename Function, typename... Arguments>
   std::invoke_result_t<Function, Thread&, Arguments&...> run_with_retry(SystemCall call, Function attempt,
                                                                         Arguments... arguments);
@@ -130,6 +140,7 @@ class Thread {
   Kernel& kernel_;
   const pid_t id_;
   uint32_t user_id_ = 0;
+  std::shared_ptr<Entry> working_directory_;
   SystemCall call_;
   bool is_preempted_ = false;
   int last_error_number_ = 0;  // Of the last reply. No ErrorCode represents ENOMEM.

@@ -33,16 +33,18 @@ TEST_F(DirectoryNodesTest, ErasesANodeWithItsLastReference) {
 }
 
 TEST_F(DirectoryNodesTest, FollowsARenameByTheKernel) {
-  nodes_.record_rename({old_parent_id_, "d"}, {new_parent_id_, "e"});
+  nodes_.record_rename({old_parent_id_, "d"}, {new_parent_id_, "e"}, node_id_);
   EXPECT_EQ(nodes_.add_reference({new_parent_id_, "e"}, kMovedInode), node_id_);
   EXPECT_NE(nodes_.add_reference({old_parent_id_, "d"}, kMovedInode), node_id_);
 }
 
-TEST_F(DirectoryNodesTest, ReusesNoNodeAfterAnAmbiguousRename) {
-  nodes_.add_reference({old_parent_id_, "d"}, make_inode_id(ShardId{2}, 8));
-  nodes_.record_rename({old_parent_id_, "d"}, {new_parent_id_, "d"});
-  EXPECT_NE(nodes_.add_reference({new_parent_id_, "d"}, kMovedInode), node_id_);
-  EXPECT_NE(nodes_.add_reference({old_parent_id_, "e"}, kMovedInode), node_id_);
+TEST_F(DirectoryNodesTest, RenamesOneOfTwoNodesWithOneName) {
+  const InodeId second_inode = make_inode_id(ShardId{2}, 8);
+  const NodeId second_id = nodes_.add_reference({old_parent_id_, "d"}, second_inode);
+  EXPECT_EQ(nodes_.find_last_node({old_parent_id_, "d"}), second_id);
+  nodes_.record_rename({old_parent_id_, "d"}, {new_parent_id_, "d"}, second_id);
+  EXPECT_EQ(nodes_.add_reference({new_parent_id_, "d"}, second_inode), second_id);
+  EXPECT_EQ(nodes_.add_reference({old_parent_id_, "e"}, kMovedInode), node_id_);
 }
 
 TEST_F(DirectoryNodesTest, NeverMovesANodeBelowItself) {

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+
+#include "vfs/bounded_cache.h"
+#include "vfs/directory_nodes.h"
+
+namespace ridge {
+
+// The results of each thread's last two lookups. FUSE_RMDIR and FUSE_RENAME have only names, but the kernel
+// applies their replies to the inodes that those lookups have returned.
+class ThreadLookups {
+ public:
+  // Both ids are zero unless the name is a directory.
+  struct Directory {
+    NodeId node_id = 0;
+    InodeId inode_id{};
+  };
+
+  // Call it at the start of a lookup, and again if the reply names a directory.
+  void record_lookup(pid_t thread_id, const NodeLink& link, Directory directory);
+  // With leases the result can be that of an earlier call.
+  std::optional<Directory> find_lookup(pid_t thread_id, const NodeLink& link) const;
+  bool is_last_result(pid_t thread_id, NodeId node_id) const;
+  // Call it when the thread's next request cannot belong to the same path walk.
+  void clear_lookups(pid_t thread_id) { threads_.erase(thread_id); }
+
+  // The thread's rename to `target` has got ESTALE. The mark ends with clear_lookups().
+  void mark_refused_target(pid_t thread_id, NodeLink target);
+  bool is_refused_target(pid_t thread_id, const NodeLink& link) const;
+
+ private:
+  struct Lookup {
+    NodeLink link;
+    Directory directory;
+  };
+  struct Thread {
+    Lookup previous;
+    Lookup last;
+    NodeLink refused_target;
+  };
+
+  BoundedCache<pid_t, Thread> threads_;
+};
+
+}  // namespace ridge

@@ -1,0 +1,116 @@
+// A thread removes, replaces or creates the directory "current" while a client moves or removes it. The
+// thread has that directory as its working directory, which must stay usable.
+
+#include <deque>
+
+#include "simulation/cluster/hooks.h"
+#include "simulation/cluster/mount_workload.h"
+#include "simulation/cluster/random.h"
+#include "support/simulation_test.h"
+
+namespace ridge {
+namespace {
+
+struct Race {
+  InodeId parent_id{};
+  bool is_removal = false;  // Otherwise the client moves the directory, and may create another.
+  Status status;            // Of that change.
+  Event started;
+  Event finished;
+};
+
+class RemovalWorkload final : public MountWorkload {
+ public:
+  explicit RemovalWorkload(const Scenario& scenario) : max_delay_(10 * scenario.network_latency.maximum) {}
+
+  Task<Status> create_files(Client& /*client*/) override { co_return {}; }
+
+  Task<> run_operation(Client& client) override {
+    if (races_.empty() && !co_await race_added_.wait_for(100ms)) co_return;
+    if (races_.empty()) co_return;
+    const std::shared_ptr<Race> race = races_.front();
+    races_.pop_front();
+    race->started.set();
+    co_await sleep_for(get_random_duration(0s, max_delay_));
+    NamespaceClient& names = client.get_namespace();
+    auto change = race->is_removal
+                      ? names.remove_directory({}, race->parent_id, "current")
+                      : names.rename({}, {race->parent_id, "current"}, {race->parent_id, "archived"});
+    race->status = co_await change;
+    if (!race->is_removal)
+      record_outcome("create the next directory",
+                     to_status(co_await names.make_directory({}, race->parent_id, "current", 0755)));
+    race->finished.set();
+  }
+
+  Task<> run_calls(kernel::Thread& thread, const MountState& /*mount*/) override {
+    const std::string parent = fmt::format("/removals-{}", race_count_++);
+    Result<kernel::File> directory = co_await create_directories(thread, parent);
+    if (!directory) co_return record_outcome("mount: race for a directory", directory.error());
+    thread.set_working_directory(directory->entry);
+    const Status status = co_await run_race(thread, parent, *directory);
+    EXPECT_TRUE(status || is_outage(status.error()))
+        << "unusable directory: " << parent << ": " << status.error().message;
+    record_outcome("mount: race for a directory", status);
+    thread.set_working_directory(nullptr);
+    std::ignore = co_await thread.close(std::move(*directory));
+  }
+
+ private:
+  static Status to_status(const Result<InodeReply>& reply) { return reply ? Status() : reply.error(); }
+
+  static Task<Result<kernel::File>> create_directories(kernel::Thread& thread, const std::string& parent) {
+    for (const char* name : {"", "/current", "/next"})
+      RIDGE_CO_TRY(co_await thread.mkdir(parent + name, 0755));
+    co_return co_await thread.open(parent + "/current", O_RDONLY);
+  }
+
+  static Task<Status> change_name(kernel::Thread& thread, const std::string& parent) {
+    switch (draw_integer(0, 3)) {
+      case 0:
+        return thread.rmdir(parent + "/current");
+      case 1:
+        return thread.rename(parent + "/next", parent + "/current");
+      case 2:
+        return thread.chmod(parent + "/current", 0755);
+      default:
+        return thread.mkdir(parent + "/current", 0755);
+    }
+  }
+
+  Task<Status> run_race(kernel::Thread& thread, const std::string& parent, const kernel::File& directory) {
+    const auto race =
+        std::make_shared<Race>(directory.entry->parent->inode->attributes.inode_id, draw_boolean(0.5));
+    races_.push_back(race);
+    race_added_.notify_all();
+    const Error timeout{ErrorCode::kTimeout, "no client has made its change"};
+    if (!co_await race->started.wait_until(get_time() + 3s)) co_return timeout;
+    co_await sleep_for(get_random_duration(0s, max_delay_));
+    const Status status = co_await change_name(thread, parent);
+    if (!status.has_error_code(ErrorCode::kNotFound) && !status.has_error_code(ErrorCode::kAlreadyExists))
+      RIDGE_CO_TRY(status);
+    if (!co_await race->finished.wait_until(get_time() + 3s)) co_return timeout;
+    if (!race->status.has_error_code(ErrorCode::kNotFound)) RIDGE_CO_TRY(race->status);
+
+    RIDGE_CO_TRY(co_await thread.stat(".."));
+    const Result<Attributes> archived = co_await thread.stat("../archived");
+    if (archived.has_error_code(ErrorCode::kNotFound)) co_return {};
+    RIDGE_CO_TRY(archived);
+    if (archived->inode_id != directory.entry->inode->attributes.inode_id) co_return {};
+    increment_counter("check: working directory moved beside a change");
+    co_return co_await thread.mkdir("result", 0755);
+  }
+
+  Duration max_delay_;
+  uint64_t race_count_ = 0;
+  std::deque<std::shared_ptr<Race>> races_;
+  Condition race_added_;
+};
+
+}  // namespace
+
+std::unique_ptr<MountWorkload> make_mount_removal_workload(const Scenario& scenario) {
+  return std::make_unique<RemovalWorkload>(scenario);
+}
+
+}  // namespace ridge
