@@ -29,4 +29,4 @@ showed which ancestor was the source. The fallback now takes that name from the 
 
 That needed access to the caller, so [the retry now shows the source](uninspectable-rename-after-move.md).
 
-**Tests.** `tests/integration/mount/test_mount_kernel_checks.py`. The mount simulation has no planted bug for it.
+**Tests.** `tests/integration/mount/test_mount_kernel_checks.py`. The planted bugs are `outdated-cycle-not-detected` and `cycle-check-ignores-leased-source`.

@@ -18,7 +18,6 @@ The retry after a failed move begins with a getattr instead, unless the kernel c
 | Restore the earlier parent if the move is not confirmed | No request confirms a successful move after an `O_PATH` open, so the check would miss the opposite nesting |
 | Try again after each failure | The kernel retries once. A second failure would reach the caller as ESTALE |
 
-**Remaining.** With leases, a rename can give ESTALE if the mount is paused for over 2 s during it. Probably the pause passes the end of `RenameCycleDetector::Retry`, so that the retry is refused too.
-An exemption without an end would also cover a later rename whose source is leased, which could then give EINVAL.
+**Later.** A rename still gave ESTALE if the mount was paused for over 2 s during it. [That is fixed](cycle-check-misses-nestings.md).
 
-**Tests.** `test_mount_move_beside_rename.py`, `test_mount_move_to_cached_name.py`, `test_mount_moved_differential.py`, `DirectoryNodesTest`. The mount simulation has no planted bug for it.
+**Tests.** `test_mount_move_beside_rename.py`, `test_mount_move_to_cached_name.py`, `test_mount_moved_differential.py`, `DirectoryNodesTest`. The planted bug is `outdated-cycle-not-detected`.

@@ -16,6 +16,13 @@ def directories(shared_mounts: tuple[Path, Path]) -> tuple[Path, Path]:
     return shared_mounts[0] / name, shared_mounts[1] / name
 
 
+@pytest.fixture(params=["noleases", "leases"])
+def roots(directories: tuple[Path, Path], request: pytest.FixtureRequest) -> tuple[Path, Path]:
+    """The directory on the mount under test, and on the other mount."""
+    first, second = directories
+    return (second, first) if request.param == "leases" else (first, second)
+
+
 @pytest.fixture
 def mount_point(tmp_path: Path) -> Iterator[Path]:
     path = tmp_path / "mount"

@@ -12,8 +12,8 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster
-from mount_support import (Directories, expect_error, mount_without_caller_access, open_descriptor,
-                           requires_root, start_python)
+from mount_support import (expect_error, mount_without_caller_access, open_descriptor, requires_root,
+                           start_python)
 
 FSTAT_LOOP = """
 import os, random, sys, time
@@ -36,13 +36,6 @@ repeat_stat(2.5)
 print("leased", flush=True)
 repeat_stat(60)
 """
-
-
-@pytest.fixture(params=["noleases", "leases"])
-def roots(directories: Directories, request: pytest.FixtureRequest) -> Directories:
-    """The directory on the mount under test, and on the other mount."""
-    first, second = directories
-    return (second, first) if request.param == "leases" else (first, second)
 
 
 def read_descriptor_path(descriptor: int) -> Path:

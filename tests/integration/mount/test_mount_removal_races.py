@@ -44,13 +44,6 @@ def repeat_in_background(*calls: Callable[[], object]) -> Iterator[None]:
         future.result()
 
 
-@pytest.fixture(params=["noleases", "leases"])
-def roots(directories: Directories, request: pytest.FixtureRequest) -> Directories:
-    """The directory on the mount under test, and on the other mount."""
-    first, second = directories
-    return (second, first) if request.param == "leases" else (first, second)
-
-
 @pytest.mark.parametrize("call", ["rename", "rmdir"])
 def test_directory_that_is_moved_during_its_removal_stays_usable(roots: Directories, call: str) -> None:
     def archive_directory(parent: Path) -> None:
