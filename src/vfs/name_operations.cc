@@ -255,6 +255,16 @@ Task<Result<InodeReply>> look_up_dangling_entry(const Request& request, const Li
   co_return entry;
 }
 
+// For a lookup that may be a rename's. The kernel repeats that call only once. The correction of a cycle
+// comes first, because it also outlasts the leased names, for which the retry could be refused again.
+Task<Status> check_rename(const Request& request, const Link& link, const Result<InodeReply>& reply,
+                          const RenameCycleDetector::Lookup& lookup, const LeasedNames& leased_names) {
+  MountContext& context = request.get_context();
+  if (reply && reply->attributes.type == FileType::kDirectory)
+    RIDGE_CO_TRY(co_await context.rename_cycles.check_directory(lookup, reply->attributes.inode_id));
+  co_return co_await context.rename_races.check_lookup(request.get_thread_id(), link, reply, leased_names);
+}
+
 // Another client may change a name between the kernel's lookup and its open, create or stat. The kernel
 // retries only once, so the lookup of that retry keeps its file alive, or an absent name absent.
 Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry,
@@ -277,10 +287,7 @@ Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry,
   }
   if (reply.has_error_code(ErrorCode::kStaleHandle)) reply = co_await look_up_dangling_entry(request, link);
   reply = co_await finish_lookup(request, link, std::move(reply));
-  Status status =
-      co_await context.rename_races.check_lookup(request.get_thread_id(), link, reply, leased_names);
-  if (status && is_directory)
-    status = co_await context.rename_cycles.check_directory(lookup, reply->attributes.inode_id);
+  Status status = co_await check_rename(request, link, reply, lookup, leased_names);
   if (status && is_directory && context.directory_nodes.uses_aliases()) {
     // The opendir of a replaced node would need another retry.
     const std::optional<OpenCall> open =
@@ -428,11 +435,10 @@ Task<Status> handle_lookup(Request& request, Link link, LeasedNames leased_names
   if (!reply && plan.call != nullptr &&
       reply_before_failure(request, link.name, reply.error(), is_path_refused))
     co_return {};
-  RIDGE_CO_TRY(
-      co_await context.rename_races.check_lookup(request.get_thread_id(), link, reply, leased_names));
-  if (reply && reply->attributes.type == FileType::kDirectory) {
-    RIDGE_CO_TRY(co_await context.rename_cycles.check_directory(lookup, reply->attributes.inode_id));
-    if (co_await reply_with_moved_directory(request, reply->attributes, link.name)) co_return {};
+  RIDGE_CO_TRY(co_await check_rename(request, link, reply, lookup, leased_names));
+  if (reply && reply->attributes.type == FileType::kDirectory &&
+      co_await reply_with_moved_directory(request, reply->attributes, link.name)) {
+    co_return {};
   }
   if (reply) co_await context.refresher.wait_for_repeated_refresh(reply->attributes.inode_id);
   if (leased_reply) request.mark_as_leased(link, credentials);
