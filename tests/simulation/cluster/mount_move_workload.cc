@@ -97,8 +97,9 @@ class MoveWorkload final : public MountWorkload {
   Task<Status> create_files(Client& /*client*/) override { co_return {}; }
 
   Task<> run_operation(Client& client) override {
-    if (remote_moves_.empty()) co_await move_requested_.wait_for(100ms);
-    while (!remote_moves_.empty()) {
+    for (size_t count = 0; count < kStepCount; ++count) {
+      if (remote_moves_.empty() && !co_await move_requested_.wait_for(100ms)) break;
+      if (remote_moves_.empty()) continue;
       const std::shared_ptr<RemoteMove> move = remote_moves_.front();
       remote_moves_.pop_front();
       move->status = co_await client.get_namespace().rename({}, move->source, move->destination);
@@ -153,7 +154,7 @@ class MoveWorkload final : public MountWorkload {
     remote_moves_.push_back(remote);
     move_requested_.notify_all();
     if (!co_await remote->finished.wait_until(get_time() + 3s))
-      co_return Error{ErrorCode::kTimeout, "no client has made the move"};
+      co_return Error{ErrorCode::kRefused, "no client has made the move"};
     apply_move(tree, move);
     co_return remote->status;
   }

@@ -37,9 +37,8 @@ class RemovalWorkload final : public MountWorkload {
                       ? names.remove_directory({}, race->parent_id, "current")
                       : names.rename({}, {race->parent_id, "current"}, {race->parent_id, "archived"});
     race->status = co_await change;
-    if (!race->is_removal)
-      record_outcome("create the next directory",
-                     to_status(co_await names.make_directory({}, race->parent_id, "current", 0755)));
+    // The thread may have taken the name.
+    if (!race->is_removal) std::ignore = co_await names.make_directory({}, race->parent_id, "current", 0755);
     race->finished.set();
   }
 
@@ -57,8 +56,6 @@ class RemovalWorkload final : public MountWorkload {
   }
 
  private:
-  static Status to_status(const Result<InodeReply>& reply) { return reply ? Status() : reply.error(); }
-
   static Task<Result<kernel::File>> create_directories(kernel::Thread& thread, const std::string& parent) {
     for (const char* name : {"", "/current", "/next"})
       RIDGE_CO_TRY(co_await thread.mkdir(parent + name, 0755));
@@ -83,13 +80,13 @@ class RemovalWorkload final : public MountWorkload {
         std::make_shared<Race>(directory.entry->parent->inode->attributes.inode_id, draw_boolean(0.5));
     races_.push_back(race);
     race_added_.notify_all();
-    const Error timeout{ErrorCode::kTimeout, "no client has made its change"};
-    if (!co_await race->started.wait_until(get_time() + 3s)) co_return timeout;
+    // The clients stop before the mounts do.
+    if (!co_await race->started.wait_until(get_time() + 3s)) co_return {};
     co_await sleep_for(get_random_duration(0s, max_delay_));
     const Status status = co_await change_name(thread, parent);
     if (!status.has_error_code(ErrorCode::kNotFound) && !status.has_error_code(ErrorCode::kAlreadyExists))
       RIDGE_CO_TRY(status);
-    if (!co_await race->finished.wait_until(get_time() + 3s)) co_return timeout;
+    if (!co_await race->finished.wait_until(get_time() + 3s)) co_return {};
     if (!race->status.has_error_code(ErrorCode::kNotFound)) RIDGE_CO_TRY(race->status);
 
     RIDGE_CO_TRY(co_await thread.stat(".."));
