@@ -42,6 +42,9 @@ add_test(NAME simulation_repair_order COMMAND ${simulate} --jobs 1 --seed-count 
 add_test(NAME simulation_rotating COMMAND ${simulate} --jobs 1 --seed-count 6 --rotating)
 add_test(NAME simulation_upgrade COMMAND ${simulate} --jobs 1 --seed-count 20 --upgrade)
 add_test(NAME simulation_mounts COMMAND ${simulate} --jobs 1 --seed-count 134 --mounts)
+add_test(NAME simulation_moved_directories COMMAND ${simulate} --jobs 1 --seed-count 40 --mounts --fault move-directory)
+add_test(NAME simulation_removed_directories
+         COMMAND ${simulate} --jobs 1 --seed-count 40 --mounts --fault remove-directory)
 add_test(NAME simulation_killed_callers COMMAND ${simulate} --jobs 1 --seed-count 40 --mounts --fault kill-caller)
 add_test(NAME simulation_mounts_replay COMMAND ${simulate} --jobs 1 --first-seed 101 --seed-count 20 --mounts --replay)
 foreach(first_seed RANGE 1 400 50)
@@ -246,6 +249,11 @@ ridge_add_planted_bug_test(sweep-ignores-disk-order "a seek for each read" --rot
 ridge_add_planted_bug_test(sweep-starves-oldest-read "starved read" --rotating)
 
 # Past bugs of the mount.
+ridge_add_planted_bug_test(change-ignores-kernel-directory "unusable directory" --mounts --fault remove-directory)
+ridge_add_planted_bug_test(removed-directory-gives-estale "unusable directory" --mounts --fault remove-directory)
+ridge_add_planted_bug_test(stale-lookup-not-repeated "unusable directory" --mounts --fault remove-directory)
+ridge_add_planted_bug_test(outdated-cycle-not-detected "wrong call" --mounts --fault move-directory)
+ridge_add_planted_bug_test(cycle-check-ignores-leased-source "wrong call" --mounts --fault move-directory)
 ridge_add_planted_bug_test(abandoned-change-keeps-pages "stale page after a kill" --mounts --fault kill-caller)
 ridge_add_planted_bug_test(page-read-outlives-caller "exit status" --mounts --fault kill-caller)
 ridge_add_planted_bug_test(cached-directory-not-validated "stale path" --mounts)

@@ -54,6 +54,9 @@ struct Tree {
   }
 
   std::vector<Directory> directories;
+  // The directory that a client has moved last, and one of its ancestors before that.
+  size_t moved_index = 0;
+  size_t former_ancestor_index = 0;
 };
 
 struct Move {
@@ -77,9 +80,14 @@ int predict_move(const Tree& tree, const Move& move) {
 }
 
 // It replaces no open directory.
-Move draw_move(const Tree& tree) {
+Move draw_move(const Tree& tree, bool is_remote) {
   while (true) {
     Move move{tree.draw_directory(1), tree.draw_directory(0), draw_value({"a", "b"})};
+    // The kernel may still have the opposite nesting.
+    if (!is_remote && tree.former_ancestor_index != 0 &&
+        !tree.directories[tree.former_ancestor_index].is_removed &&
+        !tree.directories[tree.moved_index].is_removed && draw_boolean(0.4))
+      move = {tree.former_ancestor_index, tree.moved_index, move.name};
     const std::optional<size_t> target = tree.find_child(move.parent_index, move.name);
     if (!target || !tree.directories[*target].file || predict_move(tree, move) != 0) return move;
   }
@@ -143,7 +151,7 @@ class MoveWorkload final : public MountWorkload {
   }
 
   Task<Status> move_remotely(Tree& tree) {
-    const Move move = draw_move(tree);
+    const Move move = draw_move(tree, /*is_remote=*/true);
     if (predict_move(tree, move) != 0) co_return {};
     const Directory& directory = tree.directories[move.index];
     const auto remote =
@@ -155,12 +163,15 @@ class MoveWorkload final : public MountWorkload {
     move_requested_.notify_all();
     if (!co_await remote->finished.wait_until(get_time() + 3s))
       co_return Error{ErrorCode::kRefused, "no client has made the move"};
+    tree.moved_index = move.index;
+    tree.former_ancestor_index =
+        draw_value({directory.parent_index, tree.directories[directory.parent_index].parent_index});
     apply_move(tree, move);
     co_return remote->status;
   }
 
   static Task<Status> run_call(kernel::Thread& thread, Tree& tree) {
-    const Move move = draw_move(tree);
+    const Move move = draw_move(tree, /*is_remote=*/false);
     const Directory& moved = tree.directories[move.index];
     const size_t working_index = draw_value({moved.parent_index, move.parent_index, tree.draw_directory(0)});
     const std::optional<kernel::File>& working_directory = tree.directories[working_index].file;
@@ -175,6 +186,7 @@ class MoveWorkload final : public MountWorkload {
         fmt::format("{} to {} in {}", path, new_path, tree.format_prefix(working_index, {}));
     // Repeated calls make the kernel cache the names.
     for (uint32_t count = draw_value({0, 0, 1, 12}); count > 0; --count) {
+      co_await sleep_for(get_random_duration(0s, 5ms));
       const Result<Attributes> attributes = co_await thread.stat(path);
       if (!attributes && is_outage(attributes.error())) co_return attributes.error();
       EXPECT_TRUE(attributes && attributes->inode_id == moved.inode_id)

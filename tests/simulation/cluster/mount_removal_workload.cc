@@ -62,6 +62,15 @@ class RemovalWorkload final : public MountWorkload {
     co_return co_await thread.open(parent + "/current", O_RDONLY);
   }
 
+  // As a program does that uses a directory as a lock.
+  static Task<Status> repeat_mkdir(kernel::Thread& thread, std::string path) {
+    constexpr int kMaxAttemptCount = 20;
+    for (int count = 1;; ++count) {
+      const Status status = co_await thread.mkdir(path, 0755);
+      if (!status.has_error_code(ErrorCode::kAlreadyExists) || count == kMaxAttemptCount) co_return status;
+    }
+  }
+
   static Task<Status> change_name(kernel::Thread& thread, const std::string& parent) {
     switch (draw_integer(0, 3)) {
       case 0:
@@ -71,7 +80,7 @@ class RemovalWorkload final : public MountWorkload {
       case 2:
         return thread.chmod(parent + "/current", 0755);
       default:
-        return thread.mkdir(parent + "/current", 0755);
+        return repeat_mkdir(thread, parent + "/current");
     }
   }
 
