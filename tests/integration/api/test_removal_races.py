@@ -20,7 +20,7 @@ CALLS = {
 
 @pytest.mark.parametrize("name", CALLS)
 def test_call_beside_a_removal_succeeds_or_finds_no_name(shared_cluster, shared_mounts, store_directory,
-                                                        tmp_path, name):
+                                                         tmp_path, name):
     key_path = tmp_path / "user.toml"
     shared_cluster.run("key", "create", "--config", shared_cluster.directory / "node.toml", "--role", "user",
                        "--uid", USER_ID, "--gid", USER_ID, key_path)

@@ -1,4 +1,4 @@
-"""Legal renames that would form a cycle in the kernel's tree, if the mount's copy of that tree is imprecise."""
+"""Legal renames that form a cycle in the outdated tree of the kernel."""
 
 import contextlib
 import os
