@@ -28,7 +28,7 @@ bool SpecialInodeTable::has_recent_lookup(InodeId inode_id) const {
 Result<Attributes> SpecialInodeTable::change_unlinked_inode(InodeId inode_id, const AttributeChange& change) {
   const std::optional<Attributes> recorded = find_attributes(inode_id);
   if (!recorded) return make_error(ErrorCode::kStaleHandle, "inode {} does not exist", inode_id);
-  const Attributes attributes = change_unlinked_attributes(*recorded, change);
+  Attributes attributes = change_unlinked_attributes(*recorded, change);
   update_attributes(attributes);
   return attributes;
 }

@@ -11,9 +11,12 @@
 namespace ridge {
 namespace {
 
+constexpr int kLockAttemptCount = 20;
+
 struct Race {
   InodeId parent_id{};
   bool is_removal = false;  // Otherwise the client moves the directory, and may create another.
+  bool has_lock = false;    // Both then use a second directory as a lock.
   Status status;            // Of that change.
   Event started;
   Event finished;
@@ -40,6 +43,10 @@ class RemovalWorkload final : public MountWorkload {
     // The thread may have taken the name.
     if (!race->is_removal) std::ignore = co_await names.make_directory({}, race->parent_id, "current", 0755);
     race->finished.set();
+    for (int count = 0; race->has_lock && count < kLockAttemptCount; ++count) {
+      if (co_await names.make_directory({}, race->parent_id, "lock", 0755))
+        std::ignore = co_await names.remove_directory({}, race->parent_id, "lock");
+    }
   }
 
   Task<> run_calls(kernel::Thread& thread, const MountState& /*mount*/) override {
@@ -62,31 +69,30 @@ class RemovalWorkload final : public MountWorkload {
     co_return co_await thread.open(parent + "/current", O_RDONLY);
   }
 
-  // As a program does that uses a directory as a lock.
-  static Task<Status> repeat_mkdir(kernel::Thread& thread, std::string path) {
-    constexpr int kMaxAttemptCount = 20;
-    for (int count = 1;; ++count) {
+  static Task<Status> take_lock_repeatedly(kernel::Thread& thread, std::string path) {
+    for (int count = 0; count < kLockAttemptCount; ++count) {
       const Status status = co_await thread.mkdir(path, 0755);
-      if (!status.has_error_code(ErrorCode::kAlreadyExists) || count == kMaxAttemptCount) co_return status;
+      if (status.has_error_code(ErrorCode::kAlreadyExists)) continue;
+      RIDGE_CO_TRY(status);
+      RIDGE_CO_TRY(co_await thread.rmdir(path));
     }
+    co_return {};
   }
 
   static Task<Status> change_name(kernel::Thread& thread, const std::string& parent) {
-    switch (draw_integer(0, 3)) {
+    switch (draw_integer(0, 2)) {
       case 0:
         return thread.rmdir(parent + "/current");
       case 1:
         return thread.rename(parent + "/next", parent + "/current");
-      case 2:
-        return thread.chmod(parent + "/current", 0755);
       default:
-        return repeat_mkdir(thread, parent + "/current");
+        return thread.chmod(parent + "/current", 0755);
     }
   }
 
   Task<Status> run_race(kernel::Thread& thread, const std::string& parent, const kernel::File& directory) {
-    const auto race =
-        std::make_shared<Race>(directory.entry->parent->inode->attributes.inode_id, draw_boolean(0.5));
+    const auto race = std::make_shared<Race>(directory.entry->parent->inode->attributes.inode_id,
+                                             draw_boolean(0.5), draw_boolean(0.2));
     races_.push_back(race);
     race_added_.notify_all();
     // The clients stop before the mounts do.
@@ -97,6 +103,7 @@ class RemovalWorkload final : public MountWorkload {
       RIDGE_CO_TRY(status);
     if (!co_await race->finished.wait_until(get_time() + 3s)) co_return {};
     if (!race->status.has_error_code(ErrorCode::kNotFound)) RIDGE_CO_TRY(race->status);
+    if (race->has_lock) RIDGE_CO_TRY(co_await take_lock_repeatedly(thread, parent + "/lock"));
 
     RIDGE_CO_TRY(co_await thread.stat(".."));
     const Result<Attributes> archived = co_await thread.stat("../archived");
