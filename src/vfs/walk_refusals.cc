@@ -47,15 +47,17 @@ bool WalkTracker::is_request_certain(const Walk& walk, FileType type) {
   }
 }
 
-// For a rename whose walk is at the last name of either path.
-bool WalkTracker::may_have_target_entry(const Walk& walk) const {
-  if (walk.is_on_new_path) return nodes_.may_have_entry({walk.node_id, walk.get_name()});
+// For a rename whose walk is at the last name of either path. Returns nullopt if the target is unknown.
+std::optional<NodeLink> WalkTracker::find_target_link(const Walk& walk) const {
+  if (walk.is_on_new_path) return NodeLink(walk.node_id, walk.get_name());
   const PathCall::Path& path = walk.call.new_path;
-  if (path.start_id != walk.call.path.start_id || path.mount_root != walk.call.path.mount_root) return true;
+  if (path.start_id != walk.call.path.start_id || path.mount_root != walk.call.path.mount_root)
+    return std::nullopt;
   std::optional<NodeId> node_id = walk.start_node_id;
   for (size_t index = 0; node_id && index + 1 < path.components.size(); ++index)
     node_id = nodes_.find_node({*node_id, path.components[index].name});
-  return !node_id || nodes_.may_have_entry({*node_id, path.components.back().name});
+  if (!node_id) return std::nullopt;
+  return NodeLink(*node_id, path.components.back().name);
 }
 
 // True if the next lookup may revalidate an entry, and defer_refusal() would fail for it.
@@ -63,9 +65,14 @@ bool WalkTracker::needs_early_validation(const Walk& walk) const {
   if (walk.stage != Stage::kSearched || !walk.needs_validation || walk.may_create) return false;
   const bool is_source_next = walk.source && walk.is_at_last_name();
   const NodeLink link = is_source_next ? walk.source->link : NodeLink(walk.node_id, walk.get_name());
+  if (is_source_next) {
+    const std::optional<NodeLink> target = find_target_link(walk);
+    // A rename of a directory, or onto one, may need its only retry for the RenameCycleDetector.
+    if (!target || nodes_.find_last_node(*target) || nodes_.find_last_node(link)) return true;
+    return nodes_.may_have_entry(link) && nodes_.may_have_entry(*target);
+  }
   if (!nodes_.may_have_entry(link)) return false;
   const bool is_directory = nodes_.find_node(link).has_value();
-  if (is_source_next) return is_directory || may_have_target_entry(walk);
   if (is_directory) return !is_request_certain(walk, FileType::kDirectory);
   return !is_request_certain(walk, FileType::kRegular) ||
          (!is_request_certain(walk, FileType::kCharacterDevice) && nodes_.may_have_special_entry(link));

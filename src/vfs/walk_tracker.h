@@ -223,7 +223,7 @@ class WalkTracker {
   static bool has_same_steps(const std::vector<PathStep>& first, const std::vector<PathStep>& second);
   static Error refuse_walk(Walk& walk);
   static bool is_request_certain(const Walk& walk, FileType type);
-  bool may_have_target_entry(const Walk& walk) const;
+  std::optional<NodeLink> find_target_link(const Walk& walk) const;
   bool needs_early_validation(const Walk& walk) const;
   Task<GetattrResult> validate_steps(Thread thread, CredentialsReader read_credentials);
   Task<Status> refuse_same_call(pid_t thread_id);
