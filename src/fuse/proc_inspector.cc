@@ -7,6 +7,7 @@
 #include <fstream>
 #include <iterator>
 #include <sstream>
+#include <thread>
 
 #include "cluster/load_reporter.h"
 
@@ -14,6 +15,25 @@ namespace ridge {
 namespace {
 
 constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
+
+// Returns the contents of /proc/TID/status, or nothing if the thread has ended or is hidden. A process at its
+// descriptor limit must not take that for a caller without groups or signals.
+std::istringstream read_thread_status(pid_t thread_id) {
+  std::stringstream contents;
+  const auto read_file = [&contents, path = fmt::format("/proc/{}/status", thread_id)] {
+    const std::ifstream file(path);
+    if (!file) return errno;
+    contents << file.rdbuf();
+    return 0;
+  };
+  if (read_file() == EMFILE) {
+    // The limit applies to each descriptor table, and this thread gets an empty one.
+    std::thread([&] {
+      if (::close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0) read_file();
+    }).join();
+  }
+  return std::istringstream(std::move(contents).str());
+}
 
 // Returns at most one string.
 std::vector<std::string> read_job_variable(pid_t thread_id) {
@@ -30,7 +50,7 @@ std::vector<std::string> read_job_variable(pid_t thread_id) {
 // The format is that of proc_pid_status(5).
 std::vector<uint32_t> ProcInspector::read_supplementary_groups(pid_t thread_id) {
   constexpr std::string_view kPrefix = "Groups:";
-  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
+  std::istringstream status = read_thread_status(thread_id);
   for (std::string line; std::getline(status, line);) {
     if (!line.starts_with(kPrefix)) continue;
     std::istringstream fields(line.substr(kPrefix.size()));
@@ -40,7 +60,7 @@ std::vector<uint32_t> ProcInspector::read_supplementary_groups(pid_t thread_id) 
 }
 
 PendingSignals ProcInspector::read_pending_signals(pid_t thread_id) {
-  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
+  std::istringstream status = read_thread_status(thread_id);
   uint64_t pending_mask = 0;
   uint64_t caught_mask = 0;
   for (std::string line; std::getline(status, line);) {

@@ -32,10 +32,14 @@ class ServerDisks {
   // Counts a disk whose first opening has failed. Returns false if that leaves none.
   bool record_failed_start() { return ++failed_start_count_ < list_disks().size(); }
 
+  // Returns a number that no other opening of a disk has in this process.
+  uint64_t allocate_opening_id() { return opening_count_++; }
+
  private:
   mutable std::mutex mutex_;
   std::vector<TargetRegistration> disks_;
   std::atomic<size_t> failed_start_count_ = 0;
+  std::atomic<uint64_t> opening_count_ = 0;
 };
 
 }  // namespace ridge

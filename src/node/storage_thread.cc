@@ -1,5 +1,6 @@
 #include "node/storage_thread.h"
 
+#include <array>
 #include <deque>
 #include <limits>
 #include <ranges>
@@ -27,10 +28,14 @@ const std::string& get_domain_name(const StorageServerOptions& options) {
   return options.failure_domain.empty() ? options.node.name : options.failure_domain;
 }
 
-// A disk that is not mounted gives kPermissionDenied if root owns its mount point, and otherwise kNotFound.
+// Each error of an opening is a failure of that disk alone, except for those of the server's configuration: a
+// bad option, or a directory that is in use, a copy, newer, or refused by the cluster.
 bool is_disk_failure(ErrorCode code) {
-  return code == ErrorCode::kIo || code == ErrorCode::kCorrupt || code == ErrorCode::kPermissionDenied ||
-         code == ErrorCode::kNoSpace || code == ErrorCode::kBusy || code == ErrorCode::kNotFound;
+  constexpr std::array kConfigurationCodes = {ErrorCode::kInvalidArgument, ErrorCode::kWouldBlock,
+                                              ErrorCode::kAlreadyExists,   ErrorCode::kProtocol,
+                                              ErrorCode::kRefused,         ErrorCode::kConflict,
+                                              ErrorCode::kTooLarge,        ErrorCode::kUnauthenticated};
+  return std::ranges::count(kConfigurationCodes, code) == 0;
 }
 
 class StorageThread {
@@ -115,7 +120,7 @@ class StorageThread {
     ++starting_disk_count_;
     const Status status = co_await supervisor.attach_disk();
     --starting_disk_count_;
-    if (status) co_return;
+    if (status || status.has_error_code(ErrorCode::kInterrupted)) co_return;
     if (options_.targets.size() == 1 || !is_disk_failure(status.error().code)) co_return stop_thread(status);
     spdlog::error("running without the target {}: {}", supervisor.get_directory(), status.error().message);
     if (disks_.record_failed_start()) co_return;
@@ -199,7 +204,7 @@ class StorageThread {
 
   Task<Result<EmptyReply>> detach_disk(const Identity& /*caller*/, DetachDiskRequest request) {
     RIDGE_CO_ASSIGN(TargetSupervisor * supervisor, find_supervisor(request.directory));
-    co_await supervisor->detach_disk();
+    supervisor->detach_disk();
     co_return EmptyReply{};
   }
 

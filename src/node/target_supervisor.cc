@@ -22,18 +22,35 @@ TargetRegistration describe_disk(const std::string& directory, const Target& tar
 }
 
 Task<Status> TargetSupervisor::attach_disk() {
-  const Semaphore::Permit lock = co_await command_mutex_.acquire();
   if (target_) co_return {};
-  recovery_task_.cancel_all();
-  const Status status = co_await open_target(true);
-  is_detached_ &= !status;
-  if (!is_detached_) recovery_task_.spawn(recover_from_errors());
-  co_return status;
+  std::shared_ptr<Attachment> attachment = attachment_;
+  if (!attachment) {
+    recovery_task_.cancel_all();
+    attachment = attachment_ = std::make_shared<Attachment>();
+    recovery_task_.spawn(run_attachment());
+  }
+  co_await attachment->finished.wait();
+  co_return attachment->status;
 }
 
-Task<> TargetSupervisor::detach_disk() {
-  const Semaphore::Permit lock = co_await command_mutex_.acquire();
+Task<> TargetSupervisor::run_attachment() {
+  const Status status = co_await open_target(true);
+  is_detached_ &= !status;
+  finish_attachment(status);
+  if (!is_detached_) co_await recover_from_errors();
+}
+
+void TargetSupervisor::finish_attachment(Status status) {
+  attachment_->status = std::move(status);
+  std::exchange(attachment_, nullptr)->finished.set();
+}
+
+void TargetSupervisor::detach_disk() {
   recovery_task_.cancel_all();
+  if (attachment_) {
+    finish_attachment(
+        make_error(ErrorCode::kInterrupted, "{} was detached while it was being opened", options_.directory));
+  }
   close_target();
   is_detached_ = true;
   spdlog::info("closed the target in {}", options_.directory);
@@ -41,6 +58,9 @@ Task<> TargetSupervisor::detach_disk() {
 
 Task<Status> TargetSupervisor::open_target(bool may_format) {
   options_.may_format = may_format;
+  // The disk may have lost blobs since it was last open, in this directory or in another, so each opening
+  // must change TargetStatus::damage_sequence.
+  options_.first_damage_sequence = disks_.allocate_opening_id() << 32;
   RIDGE_CO_TRY(co_await check_directory_version(options_.directory, node_.transport.max_format_version));
   RIDGE_CO_ASSIGN(
       std::unique_ptr<Target> target,
@@ -53,8 +73,6 @@ Task<Status> TargetSupervisor::open_target(bool may_format) {
   RIDGE_CO_TRY(co_await start_target_(options_.directory, *target));
   std::move(close_after_failure).Cancel();
   target_ = std::move(target);
-  // A recovery may have dropped blobs, so the next opening must change TargetStatus::damage_sequence.
-  options_.first_damage_sequence += uint64_t{1} << 32;
   co_return {};
 }
 

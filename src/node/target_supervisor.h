@@ -23,14 +23,22 @@ class TargetSupervisor {
   // Opens and starts the target unless it runs, and formats an empty directory. After a failure it keeps
   // trying in the background, but never formats: the directory may be the mount point of a missing disk.
   Task<Status> attach_disk();
-  // Closes the target until attach_disk() succeeds.
-  Task<> detach_disk();
+  // Closes the target until attach_disk() succeeds. It does not wait for the disk: a pending attach_disk()
+  // fails with kInterrupted.
+  void detach_disk();
 
   const std::string& get_directory() const { return options_.directory; }
   // Null unless the target runs. It is invalid after a suspension.
   Target* get_target() const { return target_.get(); }
 
  private:
+  struct Attachment {
+    Status status;
+    Event finished;
+  };
+
+  Task<> run_attachment();
+  void finish_attachment(Status status);
   Task<Status> open_target(bool may_format);
   void close_target();
   Task<> recover_from_errors();
@@ -39,7 +47,7 @@ class TargetSupervisor {
   const NodeOptions& node_;
   ServerDisks& disks_;
   Starter start_target_;
-  Semaphore command_mutex_{1};
+  std::shared_ptr<Attachment> attachment_;  // Null unless one is pending.
   bool is_detached_ = false;
   std::unique_ptr<Target> target_;
   TaskGroup recovery_task_;

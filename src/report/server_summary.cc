@@ -1,5 +1,6 @@
 #include "report/server_summary.h"
 
+#include <algorithm>
 #include <map>
 
 namespace ridge {
@@ -27,22 +28,33 @@ std::string_view StorageSummary::get_state() const {
 
 std::vector<FailedDisk> list_failed_disks(const GetClusterStatusReply& status) {
   const std::vector<StorageSummary> servers = summarize_servers(status);
-  // A directory holds its target that is not failed, or else its newest.
-  std::map<std::pair<ServerId, std::string_view>, size_t> target_indexes;
-  for (size_t index = 0; index < status.targets.size(); ++index) {
-    const TargetInfo& target = status.map.targets.at(index);
-    const auto entry =
-        target_indexes.try_emplace({target.server_id, status.targets[index].directory}, index).first;
-    if (status.map.targets[entry->second].state == TargetState::kFailed) entry->second = index;
+  // Disks can change directories, so a directory may have several targets. The root group declares a target
+  // lost once each directory holds another disk. Such a target is omitted if its directory has a successor.
+  std::map<std::pair<ServerId, std::string_view>, std::vector<size_t>> indexes_by_directory;
+  for (size_t index = 0; index < status.targets.size(); ++index)
+    indexes_by_directory[{status.map.targets.at(index).server_id, status.targets[index].directory}].push_back(
+        index);
+  const auto is_lost = [&](size_t index) { return status.map.targets[index].is_declared_lost; };
+  std::vector<size_t> target_indexes;
+  for (const auto& [directory, indexes] : indexes_by_directory) {
+    std::ranges::remove_copy_if(indexes, std::back_inserter(target_indexes), is_lost);
+    if (std::ranges::all_of(indexes, is_lost)) target_indexes.push_back(indexes.back());
   }
   std::vector<FailedDisk> disks;
-  for (const auto& [directory, index] : target_indexes) {
+  for (const size_t index : target_indexes) {
     const TargetInfo& target = status.map.targets[index];
     const TargetReport& report = status.targets[index];
     const bool is_server_running =
         report.is_server_reachable || servers[to_integer(target.server_id) - 1].up_target_count > 0;
     if (report.is_removed || !is_server_running) continue;
-    if (target.state == TargetState::kFailed) {
+    const auto is_other_up_target = [&](size_t other_index) {
+      return other_index != index && status.map.targets[other_index].state == TargetState::kUp;
+    };
+    if (target.state != TargetState::kUp &&
+        std::ranges::any_of(indexes_by_directory.at({target.server_id, report.directory}),
+                            is_other_up_target)) {
+      disks.push_back({target.id, "it is absent, and its former directory now holds another disk"});
+    } else if (target.state == TargetState::kFailed) {
       disks.push_back({target.id, "it is failed, so its blobs are rebuilt elsewhere"});
     } else if (target.state == TargetState::kDown || !report.is_reachable) {
       disks.push_back({target.id, "it hangs, or its server could not open it"});

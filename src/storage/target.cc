@@ -300,8 +300,8 @@ Task<Status> Target::test_disk() { return implementation_->store->rewrite_superb
 Task<bool> Target::is_disk_dead() {
   if (!(co_await implementation_->store->probe_disk()).has_error_code(ErrorCode::kIo)) co_return false;
   // The write moves the superblock off a bad sector.
-  if (const Status status = co_await test_disk(); !status && status.error().code != ErrorCode::kIo)
-    co_return false;
+  const Status status = co_await test_disk();
+  if (status.has_error_code(ErrorCode::kNoSpace) || status.has_error_code(ErrorCode::kBusy)) co_return false;
   co_return (co_await implementation_->store->probe_disk()).has_error_code(ErrorCode::kIo);
 }
 

@@ -25,6 +25,15 @@ uint64_t generate_nonzero_number() {
   return number | 1;
 }
 
+// Fails with kIo unless the path of `name` in `directory` leads to `file`.
+Task<Status> check_file_identity(const std::string& directory, std::string name, DiskFile& file) {
+  const auto identity = co_await get_file_system().get_identity(directory, name);
+  if (!identity.has_error_code(ErrorCode::kNotFound)) RIDGE_CO_TRY(identity);
+  RIDGE_CO_ASSIGN(const auto expected_identity, file.get_identity());
+  if (identity && *identity == expected_identity) co_return {};
+  co_return make_error(ErrorCode::kIo, "{}/{} was replaced or removed while it was open", directory, name);
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<TargetDirectory>>> TargetDirectory::open(std::string path, uint64_t cluster_id,
@@ -43,6 +52,8 @@ Task<Result<std::unique_ptr<TargetDirectory>>> TargetDirectory::open(std::string
   RIDGE_CO_ASSIGN(directory->lock_file_, std::move(lock_file));
   RIDGE_CO_ASSIGN(directory->identity_, co_await get_file_system().get_identity(directory->path_, "."));
   RIDGE_CO_ASSIGN(directory->mount_point_, co_await get_file_system().find_mount_point(directory->path_));
+  // The two calls above resolved the path, at which another disk may have appeared since the lock.
+  RIDGE_CO_TRY(co_await check_file_identity(directory->path_, "lock", *directory->lock_file_));
   RIDGE_CO_TRY(co_await directory->load_superblock(cluster_id, may_format));
   co_return directory;
 }
@@ -68,8 +79,10 @@ Task<Status> TargetDirectory::load_superblock(uint64_t cluster_id, bool may_form
   }
   // The previous process may have ended before it made a name durable.
   const Status status = co_await sync_names();
-  record_write_status(status);
-  co_return write_failure_ ? Status() : status;
+  if (status || status.has_error_code(ErrorCode::kBusy)) co_return status;
+  // Also after kNoSpace the disk serves its blobs, but no put may rely on them.
+  record_write_status(Error{ErrorCode::kIo, status.error().message});
+  co_return {};
 }
 
 Task<Status> TargetDirectory::assign_target_id(TargetId target_id) {
@@ -95,8 +108,9 @@ Task<Status> TargetDirectory::rewrite_superblock() {
 Task<Status> TargetDirectory::check_presence() const {
   // A copy has the same disk id, but lacks what is written to the open segments.
   if (const auto identity = co_await get_file_system().get_identity(path_, ".");
-      identity && *identity != identity_)
-    co_return make_error(ErrorCode::kIo, "target directory {} was unmounted or replaced", path_);
+      identity ? *identity != identity_ : identity.error().code != ErrorCode::kBusy)
+    co_return make_error(ErrorCode::kIo, "target directory {} was unmounted or replaced, or is inaccessible",
+                         path_);
   const auto lock_file = co_await get_file_system().open(get_lock_path(path_), {});
   if (lock_file) {
     RIDGE_CO_ASSIGN(const auto identity, (*lock_file)->get_identity());
@@ -114,9 +128,11 @@ Task<Status> TargetDirectory::check_presence() const {
 
 Task<Status> TargetDirectory::probe_disk() const {
   RIDGE_CO_TRY(co_await check_presence());
-  RIDGE_CO_ASSIGN(const auto file,
-                  co_await get_file_system().open(get_superblock_path(), {.is_direct = true}));
-  RIDGE_CO_TRY(co_await file->read(0, kDiskBlockSize));
+  const auto file = co_await get_file_system().open(get_superblock_path(), {.is_direct = true});
+  if (file.has_error_code(ErrorCode::kBusy) || file.has_error_code(ErrorCode::kNotFound))
+    co_return file.error();
+  if (!file) co_return Error{ErrorCode::kIo, file.error().message};
+  RIDGE_CO_TRY(co_await (*file)->read(0, kDiskBlockSize));
   co_return {};
 }
 
@@ -147,12 +163,7 @@ Task<Result<std::unique_ptr<DiskFile>>> TargetDirectory::open_segment(SegmentId 
 }
 
 Task<Status> TargetDirectory::check_segment_identity(SegmentId segment_id, DiskFile& file) const {
-  const std::string path = get_segment_path(segment_id);
-  const auto identity = co_await get_file_system().get_identity(path_, get_segment_name(segment_id));
-  if (!identity.has_error_code(ErrorCode::kNotFound)) RIDGE_CO_TRY(identity);
-  RIDGE_CO_ASSIGN(const auto expected_identity, file.get_identity());
-  if (identity && *identity == expected_identity) co_return {};
-  co_return make_error(ErrorCode::kIo, "{} was replaced or removed while it was open", path);
+  return check_file_identity(path_, get_segment_name(segment_id), file);
 }
 
 Task<Result<std::shared_ptr<DiskFile>>> TargetDirectory::get_segment(SegmentId segment_id) {

@@ -6,6 +6,7 @@
 #include "runtime/real/disk_queue.h"
 #include "runtime/real/huge_page_pool.h"
 #include "runtime/real/thread_pool.h"
+#include "runtime/real/unique_descriptor.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
@@ -17,7 +18,24 @@ struct DirectoryQueues {
   ThreadPool threads{2};
 };
 
+// The arguments with which a system call such as openat() reaches a file.
+struct FileLocation {
+  int get_directory_descriptor() const;
+
+  std::string path;  // For messages.
+  std::string name;  // Relative to `directory`, or to the working directory if that is null.
+  std::shared_ptr<const UniqueDescriptor> directory;
+  DirectoryQueues* queues = nullptr;
+};
+
+// By path, without a trailing slash.
+using LockedDirectoryMap = absl::flat_hash_map<std::string, FileLocation>;
+
 // Each directory has its own queues and threads, so a disk that hangs delays only its own directories.
+//
+// While a directory is locked (DiskOpenOptions::should_lock_directory), its path and the paths of its entries
+// refer to that directory, even if it is renamed, unmounted or covered. So no operation reaches another disk.
+// Only get_identity() and find_mount_point() still resolve the path, which lets the owner detect the change.
 class RealFileSystem final : public FileSystem {
  public:
   explicit RealFileSystem(bool is_io_uring_enabled) : is_io_uring_enabled_(is_io_uring_enabled) {}
@@ -37,13 +55,17 @@ class RealFileSystem final : public FileSystem {
   void submit_queued_operations();
 
  private:
-  DirectoryQueues& get_queues(const std::string& directory);
-  DirectoryQueues& get_parent_queues(const std::string& path);
+  DirectoryQueues& get_queues(const std::string& key);
+  FileLocation locate_directory(const std::string& path);
+  FileLocation locate_file(const std::string& path);
   Task<> shrink_buffer_pool();
 
   bool is_io_uring_enabled_;
   KernelWorkerLimit worker_limit_;
+  // By path. Those of a locked directory are by device and inode, so a disk does not wait for its
+  // predecessor.
   absl::flat_hash_map<std::string, std::unique_ptr<DirectoryQueues>> queues_;
+  std::shared_ptr<LockedDirectoryMap> locked_directories_ = std::make_shared<LockedDirectoryMap>();
   std::shared_ptr<HugePagePool> buffer_pool_;  // Null until the first allocation.
   TaskGroup shrink_task_;
 };

@@ -1,0 +1,32 @@
+#include "fuse/proc_inspector.h"
+
+#include <grp.h>
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+
+namespace ridge {
+namespace {
+
+bool can_read_groups_without_descriptors() {
+  const std::array<gid_t, 2> group_ids = {1001, 1002};
+  ThreadPool threads(1);
+  ProcInspector inspector(threads);
+  if (::setgroups(group_ids.size(), group_ids.data()) != 0) return false;
+  const rlimit limit{.rlim_cur = 64, .rlim_max = 64};
+  if (::setrlimit(RLIMIT_NOFILE, &limit) != 0) return false;
+  while (::dup(STDERR_FILENO) >= 0) continue;
+  return std::ranges::equal(inspector.read_supplementary_groups(::gettid()), group_ids);
+}
+
+TEST(ProcInspectorDeathTest, ReadsGroupsAtTheDescriptorLimit) {
+  if (::geteuid() != 0) GTEST_SKIP() << "setgroups() needs root";
+  EXPECT_EXIT(std::_Exit(can_read_groups_without_descriptors() ? 0 : 1), testing::ExitedWithCode(0), "");
+}
+
+}  // namespace
+}  // namespace ridge
