@@ -15,6 +15,9 @@ That covers the superblock, the list files and the version files without a chang
 the path, so the server notices a change and opens what it finds. The queues belong to the directory's device and inode, so a
 new disk does not wait for the threads of a hung one.
 
+The first version failed `test_read_only_disk_serves_reads_and_is_reported`: after a read-only bind mount was removed, the
+descriptor stayed on that mount, with the same device and inode as the path. So the identity now includes the mount.
+
 The binding belongs to the runtime of the thread that took the lock, and does not cover subdirectories. A target has one thread
 and no subdirectory; a metadata node gains nothing. The simulated disk has no such binding, because its directories cannot move.
 

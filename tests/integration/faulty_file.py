@@ -52,7 +52,8 @@ def serve_requests(device: int, descriptor: int, filter_read: ReadFilter) -> Non
             if opcode in OPCODES_WITHOUT_REPLY:
                 continue
             try:
-                error_number, reply = 0, handle_request(descriptor, opcode, request[HEADER_SIZE:], filter_read)
+                reply = handle_request(descriptor, opcode, request[HEADER_SIZE:], filter_read)
+                error_number = 0
             except OSError as error:
                 error_number, reply = error.errno or errno.EIO, b""
             with contextlib.suppress(FileNotFoundError):  # The caller was killed.

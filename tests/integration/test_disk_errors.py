@@ -1,4 +1,4 @@
-"""Storage disks that return unusual errors or wrong bytes, change their directory, or hang during a command."""
+"""Storage disks that return unusual errors or wrong bytes, change their directory, or hang."""
 
 import errno
 import itertools
@@ -28,6 +28,11 @@ def read_log(cluster):
 
 def count_up_targets(cluster):
     return [row["state"] for row in list_targets(cluster)].count("up")
+
+
+def wait_for_opening(cluster, directory):
+    wait_until(lambda: cluster.run("disk", "attach", "storage-0", directory, exit_code=None).returncode == 0,
+               "the target is open")
 
 
 def restart_server(cluster):
@@ -120,13 +125,15 @@ def test_error_of_one_disk_at_the_start_leaves_the_other_running(start_cluster, 
 
 
 @requires_tracing
-@pytest.mark.parametrize("injection", ["openat:error=EINTR:when=1", "fdatasync:error=ENOSPC", "fsync:error=ENOSPC"])
+@pytest.mark.parametrize(
+    "injection", ["openat:error=EINTR:when=1", "fdatasync:error=ENOSPC", "fsync:error=ENOSPC"]
+)
 def test_disk_serves_after_an_error_during_its_recovery(start_cluster, tmp_path, injection):
     cluster = start_cluster(storage_count=1, has_trash=True)
     cluster.write_file("/file", b"contents")
     directory = get_directory(cluster)
-    with restart_with_tracer(cluster, tmp_path / "trace", "-P", directory, "-P", directory / "00000001.segment",
-                             "-e", f"inject={injection}"):
+    with restart_with_tracer(cluster, tmp_path / "trace", "-P", directory,
+                             "-P", directory / "00000001.segment", "-e", f"inject={injection}"):
         wait_until(lambda: (tmp_path / "trace").exists() and "INJECTED" in (tmp_path / "trace").read_text(),
                    "the call has failed")
         assert cluster.read_file("/file") == b"contents"
@@ -153,7 +160,8 @@ def test_disks_that_are_swapped_during_a_recovery_keep_their_files(start_cluster
     # The listing continues when the tracer ends.
     with restart_with_tracer(cluster, trace_path, "-P", first, "-e", "trace=getdents64",
                              "-e", "inject=getdents64:delay_enter=300s"):
-        wait_until(lambda: trace_path.exists() and "getdents64" in trace_path.read_text(), "the recovery runs")
+        wait_until(lambda: trace_path.exists() and "getdents64" in trace_path.read_text(),
+                   "the recovery runs")
         wait_until(lambda: count_up_targets(cluster) == 1, "only the other target is up")
         first.rename(tmp_path / "disk")
         second.rename(first)
@@ -198,8 +206,7 @@ def test_detach_does_not_wait_for_a_hung_disk(start_cluster, tmp_path, call_name
                              "-e", f"inject={call_name}:delay_enter=300s"):
         wait_until(lambda: read_log(cluster).count("serves 2 targets") == 2, "the server has started")
         if call_name == "close":
-            wait_until(lambda: cluster.run("disk", "attach", "storage-0", directory, exit_code=None).returncode == 0,
-                       "the target is open")
+            wait_for_opening(cluster, directory)
             (directory / "lock").rename(hung_path)
         assert cluster.spawn("disk", "detach", "storage-0", directory).wait(timeout=60) == 0
         wait_until(lambda: call_name in trace_path.read_text(), "the call hangs")
@@ -214,10 +221,10 @@ def test_new_disk_does_not_wait_for_its_hung_predecessor(start_cluster, tmp_path
     directory.rename(old_disk)
     directory.symlink_to(old_disk)
     trace_path = tmp_path / "trace"
-    with restart_with_tracer(cluster, trace_path, "-P", old_disk / "superblock.tmp", "-P", old_disk / "00000001.segment",
+    with restart_with_tracer(cluster, trace_path, "-P", old_disk / "superblock.tmp",
+                             "-P", old_disk / "00000001.segment",
                              "-e", "trace=ftruncate", "-e", "inject=ftruncate:delay_enter=300s"):
-        wait_until(lambda: cluster.run("disk", "attach", "storage-0", directory, exit_code=None).returncode == 0,
-                   "the target is open")
+        wait_for_opening(cluster, directory)
         cluster.run("scrub", "start")
         wait_until(lambda: "ftruncate" in trace_path.read_text(), "the rewrite of the superblock hangs")
         cluster.spawn("cp", __file__, "ridge:/file")

@@ -64,12 +64,22 @@ Status check_path_call(int64_t return_value, std::string_view action, std::strin
   return {};
 }
 
+// The first number includes the mount. A descriptor keeps the options of its mount, such as read-only, so a
+// directory whose path leads to another mount must be opened again.
+Result<std::pair<uint64_t, uint64_t>> read_identity(int descriptor, const char* name, int flags,
+                                                    std::string_view path) {
+  struct statx status{};
+  RIDGE_TRY(
+      check_path_call(TEMP_FAILURE_RETRY(::statx(descriptor, name, flags, STATX_INO | STATX_MNT_ID, &status)),
+                      "get the inode of", path));
+  return std::pair<uint64_t, uint64_t>(
+      makedev(status.stx_dev_major, status.stx_dev_minor) ^ status.stx_mnt_id << 32, status.stx_ino);
+}
+
+// It does not wait for the disk.
 Result<std::pair<uint64_t, uint64_t>> read_identity(const UniqueDescriptor& descriptor,
                                                     std::string_view path) {
-  struct stat status{};
-  RIDGE_TRY(
-      check_disk_call(TEMP_FAILURE_RETRY(::fstat(descriptor.get(), &status)), "get the inode of", path));
-  return std::pair<uint64_t, uint64_t>(status.st_dev, status.st_ino);
+  return read_identity(descriptor.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, path);
 }
 
 bool is_block_aligned(const Bytes& slice) {
@@ -221,11 +231,9 @@ std::optional<std::pair<uint64_t, uint64_t>> find_cached_identity(const std::str
   const open_how options{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED};
   const UniqueDescriptor file(
       static_cast<int>(::syscall(SYS_openat2, AT_FDCWD, path.c_str(), &options, sizeof(options))));
-  struct statx status{};
-  if (!file.is_valid() ||
-      ::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) != 0)
-    return std::nullopt;
-  return std::pair<uint64_t, uint64_t>(makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino);
+  if (!file.is_valid()) return std::nullopt;
+  const auto identity = read_identity(file, path);
+  return identity ? std::optional(*identity) : std::nullopt;
 }
 
 FileLocation make_location(const std::string& path) { return {.path = path, .name = path}; }
@@ -403,11 +411,7 @@ Task<Result<std::pair<uint64_t, uint64_t>>> RealFileSystem::get_identity(std::st
                                                                          std::string name) {
   const std::string path = directory + "/" + name;
   if (const auto identity = find_cached_identity(path)) co_return *identity;
-  auto read_path_identity = [path]() -> Result<std::pair<uint64_t, uint64_t>> {
-    struct stat status{};
-    RIDGE_TRY(check_path_call(TEMP_FAILURE_RETRY(::stat(path.c_str(), &status)), "get the inode of", path));
-    return std::pair<uint64_t, uint64_t>(status.st_dev, status.st_ino);
-  };
+  auto read_path_identity = [path] { return read_identity(AT_FDCWD, path.c_str(), 0, path); };
   ThreadPool& threads = locate_directory(directory).queues->threads;
   co_return co_await threads.run(std::move(read_path_identity));
 }

@@ -62,7 +62,7 @@ class RealFileSystem final : public FileSystem {
 
   bool is_io_uring_enabled_;
   KernelWorkerLimit worker_limit_;
-  // By path. Those of a locked directory are by device and inode, so a disk does not wait for its
+  // By path. Those of a locked directory are by its identity, so a disk does not wait for its
   // predecessor.
   absl::flat_hash_map<std::string, std::unique_ptr<DirectoryQueues>> queues_;
   std::shared_ptr<LockedDirectoryMap> locked_directories_ = std::make_shared<LockedDirectoryMap>();
