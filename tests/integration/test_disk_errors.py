@@ -1,5 +1,6 @@
 """Storage disks that return unusual errors or wrong bytes, change their directory, or hang."""
 
+import contextlib
 import errno
 import itertools
 import os
@@ -13,6 +14,7 @@ from disk_images import move_to_disk_image, requires_loop_devices
 from faulty_file import filter_reads, requires_fuse_mount
 from file_trees import make_bytes, read_files, write_files
 from harness import wait_until
+from known_issues import check_outcome, mark_known_issue
 from test_disk_faults import list_targets, requires_tracing, restart_with_tracer
 
 FILE_SIZE = 50_000
@@ -247,3 +249,36 @@ def test_status_names_a_failed_disk_whose_directory_holds_another(start_cluster,
                == [("failed", str(first)), ("up", str(first))], "one target is failed")
     [disk] = cluster.get_status()["failed_disks"]
     assert disk["target_id"] == target_id and "now holds another disk" in disk["reason"]
+
+
+@pytest.mark.slow
+@requires_loop_devices
+@mark_known_issue("several hung disks hold all request memory of their server", is_deterministic=False)
+def test_put_reaches_the_healthy_disk_beside_six_hung_ones(start_cluster, tmp_path):
+    cluster = start_cluster("--targets", 7, "--capacity", "2G", storage_count=1, has_trash=True)
+    cluster.run_local("kill", "storage-0")
+    with open(cluster.directory / "node.toml", "a") as file:
+        file.write('\nmedia = "disk"\nstorage_thread_count = 1\ndisk_timeout = "15s"\n')
+    backplane, source = tmp_path / "backplane", tmp_path / "source"
+    backplane.mkdir()
+    for index in range(1, 7):
+        get_directory(cluster, index).symlink_to(get_directory(cluster, index).rename(backplane / str(index)))
+    source.mkdir()
+    for index in range(24):
+        (source / str(index)).write_bytes(os.urandom(900 << 10))
+    with move_to_disk_image(backplane, tmp_path / "image", 2 << 30):
+        cluster.run_local("start", "storage-0")
+        subprocess.run(["/sbin/fsfreeze", "--freeze", backplane], check=True)
+        try:
+            writers = [cluster.spawn("cp", "-r", source, f"ridge:/{index}") for index in range(32)]
+            cluster.run("scrub", "start")
+            wait_until(lambda: count_up_targets(cluster) <= 1, "the hung disks are down")
+            for writer in writers:
+                writer.kill()
+            (tmp_path / "new").write_bytes(os.urandom(4 << 20))
+            writer = cluster.spawn("cp", tmp_path / "new", "ridge:/new")
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                writer.wait(timeout=20)
+            check_outcome(writer.returncode, 0)
+        finally:
+            subprocess.run(["/sbin/fsfreeze", "--unfreeze", backplane], check=True)
