@@ -13,16 +13,19 @@ pytest.register_assert_rewrite("harness")
 from harness import Argument, Cluster, manage_cluster  # noqa: E402
 
 MAX_WORKER_COUNT = 12
+# Nearly all slow tests wait for timeouts.
+MAX_SLOW_WORKER_COUNT = 24
 
 
 def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line("markers", "slow: takes over 20 s, so only `make test-slow` runs it")
 
 
-def pytest_xdist_auto_num_workers() -> int:
+def pytest_xdist_auto_num_workers(config: pytest.Config) -> int:
     """Follows the CPU affinity, which pytest-xdist ignores if psutil is installed."""
+    max_count = MAX_SLOW_WORKER_COUNT if config.option.markexpr == "slow" else MAX_WORKER_COUNT
     # Many tests wait for a timeout, so two more workers keep the cores busy.
-    return min(len(os.sched_getaffinity(0)) + 2, MAX_WORKER_COUNT)
+    return min(len(os.sched_getaffinity(0)) + 2, max_count)
 
 
 def start_nodes(cluster: Cluster, storage_count: int, meta_count: int, *options: Argument) -> Cluster:

@@ -49,7 +49,7 @@ for path, descriptor in descriptors.items():
     expect_refusal(os.rename, f"{path}/data", f"{path}/moved")
     expect_refusal(os.unlink, f"{path}/data")
     assert subprocess.run(["rm", f"{path}/data"]).returncode != 0
-expect_refusal(os.close, lock_descriptor)
+os.close(lock_descriptor)  # It has no writes to save.
 os.mkdir(f"{path}/recovered")
 print("refused")
 """
