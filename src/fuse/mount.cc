@@ -166,7 +166,8 @@ Status apply_mount_options(const std::vector<std::string>& names, MountOptions& 
     } else if (name == "nopolling") {
       options.uses_polling = false;
     } else if (name == "deferred_creates") {
-      options.client.uses_leases = true;  // An option of 0.5.0, which implied `leases`.
+      // An option of 0.5.0, which implied `leases`.
+      options.client.uses_leases |= std::ranges::count(names, "noleases") == 0;
     } else if (name == "parallel_renames") {
       options.uses_directory_aliases = true;
     } else if (std::ranges::count(kFuseOptions, name) > 0) {

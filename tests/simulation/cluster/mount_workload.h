@@ -29,6 +29,10 @@ class MountWorkload : public Workload {
 // Walks paths while other mounts and clients rename, replace, remove and chmod their directories. With
 // `is_for_old_paths` the mounts mostly rename through paths that have just ceased to exist.
 std::unique_ptr<MountWorkload> make_mount_path_workload(const Scenario& scenario, bool is_for_old_paths);
+// For "move-directory": makes calls in working directories that a client has moved, and compares a model.
+std::unique_ptr<MountWorkload> make_mount_move_workload();
+// For "remove-directory": removes and replaces directories while a client moves or removes them.
+std::unique_ptr<MountWorkload> make_mount_removal_workload(const Scenario& scenario);
 // Checks permissions while clients change the mode.
 std::unique_ptr<MountWorkload> make_mount_mode_workload(const Scenario& scenario);
 // Changes the mode of open directories and a FIFO as their owner, while mounts and clients change that owner.
