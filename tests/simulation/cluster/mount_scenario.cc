@@ -257,7 +257,9 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name,
                                     make_mount_mode_workload(scenario),
                                     make_mount_lease_workload(),
                                     make_mount_owner_workload(scenario),
-                                    make_mount_kill_workload()};
+                                    make_mount_kill_workload(),
+                                    make_mount_move_workload(),
+                                    make_mount_removal_workload(scenario)};
   const std::array<std::vector<size_t>, 5> index_sets = {{{0}, {0, 1, 3}, {2}, {2}, {0, 1, 2}}};
   const std::array<std::vector<size_t>, 4> lease_index_sets = {{{4}, {4}, {4}, {1}}};
   std::vector<MountWorkload*> workloads;
@@ -274,6 +276,8 @@ Task<> run_mount_scenario(Simulator& simulator, std::string required_fault_name,
     indexes = {6};
     scenario.network_latency = draw_value({scenario.network_latency, kKilledCallerLatency});
   }
+  if (required_fault_name == "move-directory" || required_fault_name == "remove-directory")
+    indexes = {std::exchange(required_fault_name, "") == "move-directory" ? 7U : 8U};
   for (const size_t index : indexes) {
     workloads.push_back(all_workloads.at(index).get());
     CO_ASSERT_OK(co_await workloads.back()->create_files(*client));
