@@ -76,6 +76,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [530](530-placement-groups.md) Placement groups, and the parity of a large cluster
 - [531](531-pools.md) Pools
 - [532](532-domain-assignment.md) Keeping the fault tolerance on few failure domains
+- [720](720-unfinished-conversions.md) Where a conversion keeps its state, and what counts as protected
 
 ## Storage servers
 
@@ -93,6 +94,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [660](660-rotating-disks.md) Rotating disks
 - [675](675-rebalancing-in-an-outage.md) Rebalancing while servers are down, the order of repairs, and their speed
 - [676](676-repair-order-on-rotating-disks.md) What ordered reads could gain for a repair on rotating disks
+- [760](760-locked-directories.md) A locked directory is reached by its descriptor
 
 ## Metadata replication and backups
 
@@ -117,6 +119,8 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [445](445-witnesses.md) Service after a power cut that leaves one metadata node dead
 - [560](560-histories.md) Disks of another restore or override, with wrong clocks
 - [561](561-rolling-upgrades.md) Rolling upgrades
+- [700](700-failed-checks-on-a-leader.md) A failed check on a shard's leader
+- [750](750-old-sole-voter.md) Telling an old sole voter from a current one
 
 ## Namespace, sessions, leases and locks
 
@@ -154,6 +158,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [666](666-cheaper-removal.md) A cheaper removal
 - [590](590-trash.md) Trash
 - [610](610-lifecycle-rules.md) Lifecycle rules
+- [730](730-no-deferred-creates.md) Deferred creates are removed
 
 ## The mount
 
@@ -196,6 +201,8 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [656](656-comparison-with-cephfs.md) Comparison with CephFS
 - [490](490-displaced-permissions.md) The kernel gets new permissions before it checks them
 - [491](491-one-request-for-a-call.md) One request for a call
+- [710](710-abandoned-requests.md) The handlers of killed callers
+- [731](731-names-decided-in-the-mount.md) The mount depends less on the kernel's retry
 
 ## Security
 
@@ -208,6 +215,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [550](550-masked-reads.md) Masked reads, and a `chmod` beside unsynced writes
 - [551](551-acls.md) POSIX ACLs
 - [552](552-owner-quotas.md) Quotas of users and groups, and of stored bytes
+- [701](701-permissions-of-restored-contents.md) The permissions of contents that return
 
 ## Commands, libraries and packages
 
@@ -257,3 +265,4 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [371](371-audit-and-sanitizers.md) Audit: sanitizers, alerts and fork()
 - [380](380-independent-check.md) Independent, model-run check with power loss
 - [461](461-kernel-model.md) Mounts in the simulation
+- [740](740-time-of-ci.md) The time of CI

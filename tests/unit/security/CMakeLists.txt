@@ -1,6 +1,6 @@
 ridge_add_test(security ridge_client ridge_admin ridge_test_cluster)
 
-# Expected to fail: see docs/known-issues.md. The shell keeps the abort from failing the test.
+# Expected to fail: see the known issues in README.md. The shell keeps the abort from failing the test.
 add_test(NAME known_issue_resync_aborts_on_damaged_layout
          COMMAND sh -c "$<TARGET_FILE:security_test> --gtest_also_run_disabled_tests \
                         --gtest_filter=InconsistentMetadata.DISABLED_ResyncSkips* || true")
