@@ -67,6 +67,7 @@ class RawFile(io.RawIOBase):
 
     def __init__(self, fs: RidgeFileSystem, path: str, mode: str, autocommit: bool = True) -> None:
         self._is_open = False
+        self.is_wrapped = False  # The finalizer of a buffer or a compression layer closes it.
         self.fs = fs
         self.path = self.name = path
         self.mode = mode.replace("b+", "+b")
@@ -189,6 +190,8 @@ class RawFile(io.RawIOBase):
             read_size *= 4
 
     def write(self, data: ReadableBuffer, /) -> int:
+        if data.__class__ is b"".__class__ and not data:  # A compression layer writes many of these.
+            return 0
         # An append leaves the position at its end. The size is read first, so that no error follows a write.
         offset = self.size if self._is_appending else self._position
         size = self._file.write(data, offset)
@@ -236,7 +239,9 @@ class RawFile(io.RawIOBase):
 
     def __del__(self) -> None:
         self._dealloc_warn(self)
-        self._base_class.__del__(self)
+        # In a reference cycle, this runs before the finalizers of the wrappers, which still write.
+        if not self.is_wrapped:
+            self._base_class.__del__(self)
 
     def __repr__(self) -> str:
         return f"<ridgefs.RawFile {self.path!r}, mode {self.mode!r}>"
@@ -257,6 +262,7 @@ class _BufferedMixin(io.BufferedIOBase):
         self.raw: RawFile = raw
         self.name, self.mode = raw.name, raw.mode
         self._buffer = self._buffer_type(raw, buffer_size)
+        raw.is_wrapped = True
         for name in _FORWARDED_METHODS:
             is_overridden = getattr(type(self), name, None) is not getattr(io.BufferedIOBase, name, None)
             if hasattr(self._buffer, name) and not is_overridden:
@@ -362,17 +368,21 @@ class _DirectReaderWriter(_DirectReadMixin, _ReaderWriter):  # type: ignore[misc
 
 
 class CompressedWriter(io.BufferedIOBase):
-    """Forwards to a compression layer, whose own `close` would leave `file` and its errors to a finalizer."""
+    """Forwards to a compression layer, whose own `close` would leave `file` and its errors to a finalizer.
 
-    def __init__(self, layer: Any, file: Any) -> None:
+    `file` has no buffer, because the finalizer of that could close it before the layer has written its end.
+    """
+
+    def __init__(self, layer: Any, file: RawFile) -> None:
         self._layer, self._file = layer, file
+        file.is_wrapped = True
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._layer, name)
 
     @property
     def closed(self) -> bool:
-        return bool(self._file.closed)
+        return self._file.closed
 
     def writable(self) -> bool:
         return True

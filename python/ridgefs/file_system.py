@@ -300,10 +300,14 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             options.setdefault("autocommit", True)
         compression = get_compression(self._strip_protocol(path), compression)
         # For a text mode, the inherited method calls this one with the binary mode.
-        if compression is None or mode.startswith("r") or "b" not in mode:
-            return super().open(path, mode, block_size, cache_options, compression, **options)
-        file = super().open(path, mode, block_size, cache_options, **options)
-        return CompressedWriter(compr[compression](file, mode=mode[0]), file)
+        if compression is not None and not mode.startswith("r") and "b" in mode:
+            raw = super().open(path, mode, 0, cache_options, **options)
+            return CompressedWriter(compr[compression](raw, mode=mode[0]), raw)
+        stream = super().open(path, mode, block_size, cache_options, compression, **options)
+        if "b" not in mode and block_size != 0 and stream.writable():
+            # In a reference cycle, the layer below may be finalized before this one has passed its text on.
+            stream.reconfigure(write_through=True)
+        return stream
 
     def _open_unnamed(self, files: list[Any], path: Path, mode: str, block_size: int | None = None,
                       compression: str | None = None, **options: Any) -> LayeredFile:

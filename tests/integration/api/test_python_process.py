@@ -1,6 +1,7 @@
 """The binding at exit, under signals, and with the caller's buffers."""
 
 import errno
+import gc
 import pickle
 import subprocess
 import sys
@@ -200,3 +201,17 @@ fs.pipe(sys.argv[1], b"private")
     path = f"{store_directory}/file"
     assert start_python(shared_cluster, program, path, umask=0o022).wait(COMMAND_TIMEOUT_S) == 0
     check_outcome(connect_file_system(shared_cluster).info(path)["mode"] & 0o777, 0o600)
+
+
+@pytest.mark.parametrize("mode", ["wb", "w", "a+"])
+@pytest.mark.parametrize("compression", [None, "gzip", "xz"])
+def test_file_in_a_reference_cycle_is_saved(shared_cluster, store_directory, mode, compression):
+    fs, path = connect_file_system(shared_cluster), f"{store_directory}/file"
+    gc.collect()
+    cycle = [fs.open(path, mode, compression=compression)]
+    cycle[0].write(b"contents" if "b" in mode else "contents")
+    cycle.append(cycle)
+    del cycle
+    gc.collect()
+    with fs.open(path, compression=compression) as file:
+        assert file.read() == b"contents"
