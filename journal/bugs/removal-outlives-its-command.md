@@ -18,6 +18,8 @@ The transaction that renames the root cancels its jobs. Idle jobs have no slot.
 | Count polls instead of a challenge | Delayed duplicates could confirm a dead command. A cluster that is not finalized has only this weaker rule |
 
 **Cost.** Each page takes one more request to the coordinator and up to two round trips to the command. The job of a killed command no longer finishes.
+The first version also committed a log entry for each page, and removed 4,000 directories with one file each in 2 to 4 times the time of 0.5.0, with three metadata nodes.
+Without that entry, six runs took 1.1 to 3.3 s, and those of 0.5.0 between them 0.7 to 1.2 s, all on a loaded host.
 
 **Tests.** `test_removal_ends_with_its_command`, `test_removal_stops_although_its_tree_gets_its_name_back`, and the planted bug `tree-step-ignores-requester`.
 The checks that a killed command's job finishes were removed with that behaviour.

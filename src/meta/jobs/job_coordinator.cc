@@ -186,6 +186,7 @@ Task<Result<EmptyReply>> TreeJobCoordinator::join_job(const Identity& identity, 
   if (!has_ended() && !RIDGE_IS_BUG_PLANTED("tree-step-ignores-requester") &&
       !co_await run->confirm_requester())
     co_return make_error(ErrorCode::kWouldBlock, "the requester of tree job {} is silent", request.job_id);
+  if (request.is_member && !has_ended()) co_return EmptyReply();
   const auto add_member = [&](RequestContext& context) -> Result<EmptyReply> {
     // Also an unchanged record may be uncommitted.
     shard_.get_leadership().mark_transaction_as_write();

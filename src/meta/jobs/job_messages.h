@@ -69,6 +69,7 @@ struct JoinTreeJobRequest {
 
   uint64_t job_id = 0;
   ShardId shard_id{};
+  bool is_member = false;  // An earlier request has registered it. Since format version 6.
 };
 
 // Ends the shard's registration, also one that is still in flight, so that a delayed step changes nothing.

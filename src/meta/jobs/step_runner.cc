@@ -86,8 +86,11 @@ Task<Status> TreeStepRunner::join_job(const TreeStepScope& scope) {
   if (RIDGE_IS_BUG_PLANTED("tree-step-outlives-job") && check_membership(scope.job_id)) co_return {};
   if (memberships_.size() >= kMaxMembershipCount) memberships_.clear();
   const auto is_registered = memberships_.try_emplace(scope.job_id, std::make_shared<bool>()).first->second;
-  RIDGE_CO_TRY(co_await services_.shard.get_connection().call_shard(
-      scope.coordinator_id, JoinTreeJobRequest{scope.job_id, services_.shard.get_id()}));
+  Shard& shard = services_.shard;
+  const bool is_member =
+      *is_registered && is_feature_enabled(Feature::kFormatVersion6, shard.get_map().format_version);
+  RIDGE_CO_TRY(co_await shard.get_connection().call_shard(
+      scope.coordinator_id, JoinTreeJobRequest{scope.job_id, shard.get_id(), is_member}));
   *is_registered = true;
   co_return {};
 }
