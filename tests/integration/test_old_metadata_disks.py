@@ -38,6 +38,13 @@ def get_meta_address(cluster, name):
     return next(node["address"] for node in cluster.run_json("metadata", "list") if node["name"] == name)
 
 
+def grow_to_three_nodes(cluster):
+    cluster.run_local("up", "--meta", 3)
+    # Both commands consider only the nodes that have joined.
+    wait_until(lambda: len(cluster.run_json("metadata", "list")) == 3, "the new nodes have joined")
+    cluster.run("metadata", "wait")
+
+
 def grow_after_disk_copy(start_cluster, copy_directory):
     """Leaves three stopped metadata nodes, of which meta-0 has its disk from before the others joined."""
     cluster = start_cluster(storage_count=2, has_trash=True)
@@ -45,8 +52,7 @@ def grow_after_disk_copy(start_cluster, copy_directory):
         cluster.run("mkdir", f"ridge:{os.path.dirname(path)}")
         cluster.write_file(path, b"old contents")
     copy_disk(cluster, "meta-0", copy_directory)
-    cluster.run_local("up", "--meta", 3)
-    cluster.run("metadata", "wait")
+    grow_to_three_nodes(cluster)
     for path in PATHS:
         cluster.write_file(path, b"new contents")
     cluster.run_local("kill", "meta-0", "meta-1", "meta-2")
@@ -84,8 +90,7 @@ def test_stopped_cluster_grows(start_cluster):
     cluster = start_cluster(storage_count=1, has_trash=True)
     cluster.write_file("/file", b"contents")
     cluster.run_local("down")
-    cluster.run_local("up", "--meta", 3)
-    cluster.run("metadata", "wait")
+    grow_to_three_nodes(cluster)
     assert {replica["voter_count"] for replica in cluster.run_json("metadata", "replicas")} == {3}
     assert cluster.read_file("/file") == b"contents"
 
