@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "cluster/map_changes.h"
+#include "fuse/fenced_requests.h"
 #include "fuse/read_only_requests.h"
 #include "protocol/storage_messages.h"
 #include "rpc/server.h"
@@ -94,6 +95,7 @@ Status CommandServer::check_admission(uint32_t user_id, pid_t thread_id) const {
 
 Result<CommandChannel> CommandServer::open_channel(uint32_t user_id, pid_t thread_id) {
   RIDGE_TRY(check_admission(user_id, thread_id));
+  RIDGE_ASSIGN(StoreView view, evaluate_store_view(read_mount_entries(thread_id), device_id_));
   const Identity& mount_identity = options_.key.identity;
   const ClusterSecret secret = generate_cluster_secret();
   const Identity identity{.user_id = mount_identity.role == Role::kUser ? mount_identity.user_id : user_id};
@@ -102,7 +104,7 @@ Result<CommandChannel> CommandServer::open_channel(uint32_t user_id, pid_t threa
                          .meta_addresses = options_.meta_addresses,
                          .shard_timeout = options_.shard_timeout};
   RIDGE_ASSIGN(UniqueDescriptor socket, listen_on_local_socket(channel.socket_name));
-  tasks_.spawn(serve_channel(channel.socket_name, std::move(socket), secret, user_id));
+  tasks_.spawn(serve_channel(channel.socket_name, std::move(socket), secret, {.peer = {.user_id = user_id}, .view = std::move(view)}));
   return channel;
 }
 
@@ -111,13 +113,12 @@ Status CommandServer::allow_changes(uint32_t user_id, const std::string& socket_
   if (entry == channels_.end() || entry->second->peer.user_id != user_id)
     return make_error(ErrorCode::kInvalidArgument, "uid {} has no channel {}", user_id,
                       quote_name(socket_name));
-  entry->second->allows_changes = true;
+  entry->second->has_writable_mount = true;
   return {};
 }
 
 Task<> CommandServer::serve_channel(std::string socket_name, UniqueDescriptor socket, ClusterSecret secret,
-                                    uint32_t user_id) {
-  ChannelState channel{.peer = {.user_id = user_id}};
+                                    ChannelState channel) {
   channels_[socket_name] = &channel;
   const absl::Cleanup remove_channel = [&] { channels_.erase(socket_name); };
   auto connection = co_await with_timeout(kConnectTimeout, accept_command(std::move(socket), channel.peer));
@@ -141,16 +142,30 @@ bool CommandServer::is_server_address(const Address& address, Route route) const
          std::ranges::count(options_.meta_addresses, address) > 0;
 }
 
+// A command may act for the holder of any lock of the mount, so it is fenced like a system call.
+Task<Status> CommandServer::apply_restrictions(const ChannelState& channel, ForwardCallRequest& request) {
+  if (request.method == ReadBlobRequest::kMethod) co_return co_await mount_caller_.check_fences(channel.peer.user_id);
+  if (is_read_only_request(request.method, request.message.unwrap_message())) co_return {};
+  if (channel.view.read_only_path) {
+    co_return make_error(ErrorCode::kNotPermitted, "a change needs a key, because the mount on {} is read-only",
+                         *channel.view.read_only_path);
+  }
+  if (!channel.has_writable_mount) {
+    co_return make_error(ErrorCode::kNotPermitted, "the mount is read-only, and method {} may make a change",
+                         request.method);
+  }
+  LockFences& fences = mount_caller_.get_lock_fences();
+  RIDGE_CO_TRY(co_await fences.wait_for_inherited_holders(std::clamp(request.timeout, Duration{}, kMaxCallTimeout)));
+  co_return set_lock_fences(request.method, fences.list_fences(), request.message);
+}
+
 Task<Result<RelayedMessage>> CommandServer::forward_call(const ChannelState& channel,
                                                          const Identity& /*identity*/,
                                                          ForwardCallRequest request) {
   if (request.destination.host.empty()) co_return RelayedMessage();
   if (!is_server_address(request.destination, request.route))
     co_return make_error(ErrorCode::kUnreachable, "the mount's map has no server at this address");
-  if (!channel.allows_changes && !is_read_only_request(request.method, request.message.unwrap_message())) {
-    co_return make_error(ErrorCode::kNotPermitted, "the mount is read-only, and method {} may make a change",
-                         request.method);
-  }
+  RIDGE_CO_TRY(co_await apply_restrictions(channel, request));
   const CallOptions options{
       .timeout = std::clamp(request.timeout, Duration{}, kMaxCallTimeout),
       .silence_timeout = std::clamp(request.silence_timeout, kMinSilenceTimeout, kMaxCallTimeout)};

@@ -105,7 +105,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
   FuseKernelCache kernel_cache(session, refresh_threads, notification_threads, options.mount_point);
   // The unmount would wait for a reply while another process keeps the connection open.
   const absl::Cleanup stop_watchdog = [&watchdog] { watchdog.stop_process(); };
-  CommandServer command_server(options.client.connection, client.get_connection(), inspector);
+  CommandServer command_server(options.client.connection, client, inspector);
   MountContext context{.client = client,
                        .channel = channel,
                        .kernel_cache = kernel_cache,
@@ -125,6 +125,7 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
   RIDGE_CO_ASSIGN(const MountIdentity identity, identify_mount(options.mount_point));
   client.get_namespace().set_mount_identity(identity);
   inspector.set_device_id(identity.device_id);
+  command_server.set_device_id(identity.device_id);
   inspector.set_reply_flusher([&session] { session.flush_replies(); });
   LockInheritance inheritance(client.get_shard_caller(), identity.location_id,
                               std::bind_front(may_mount_be_in_use, identity),

@@ -1,18 +1,15 @@
 #include "fuse/mount_table.h"
 
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
 
 #include <algorithm>
-#include <fstream>
 #include <set>
-#include <sstream>
 
+#include "fuse/mount_entries.h"
 #include "runtime/runtime.h"
 
 namespace ridge {
@@ -22,27 +19,14 @@ namespace {
 constexpr Duration kUnusedViewLifetime = 1s;
 constexpr size_t kMaxViewCount = 128;
 
-// The format is that of proc_pid_mountinfo(5).
-std::vector<MountPoint> read_mount_points(const std::string& table_path, dev_t device_id) {
-  const std::string device_name = fmt::format("{}:{}", major(device_id), minor(device_id));
+std::vector<MountPoint> read_mount_points(pid_t thread_id, dev_t device_id) {
   std::vector<MountPoint> mount_points;
   std::set<uint64_t> parent_ids;
-  std::ifstream table(table_path);
-  for (std::string line; std::getline(table, line);) {
-    uint64_t mount_id = 0;
-    uint64_t parent_id = 0;
-    std::string device;
-    std::string escaped_root;
-    std::string escaped_path;
-    std::string options;
-    std::istringstream(line) >> mount_id >> parent_id >> device >> escaped_root >> escaped_path >> options;
-    const std::string_view superblock_options = std::string_view(line).substr(line.rfind(' ') + 1);
-    const bool is_writable = options.starts_with("rw") && superblock_options.starts_with("rw");
-    parent_ids.insert(parent_id);
-    std::string root;
-    if (std::string path;
-        device == device_name && absl::CUnescape(escaped_root, &root) && absl::CUnescape(escaped_path, &path))
-      mount_points.push_back({mount_id, absl::StrSplit(path, '/', absl::SkipEmpty()), root, is_writable});
+  for (const MountEntry& entry : read_mount_entries(thread_id)) {
+    parent_ids.insert(entry.parent_id);
+    if (entry.device_id != device_id) continue;
+    mount_points.push_back({entry.mount_id, absl::StrSplit(entry.path, '/', absl::SkipEmpty()),
+                            entry.root_path, entry.is_writable});
   }
   std::erase_if(mount_points, [&](const MountPoint& point) { return parent_ids.contains(point.mount_id); });
   return mount_points;
@@ -71,7 +55,7 @@ const std::vector<MountPoint>* MountPointTable::list_mount_points(pid_t thread_i
   if (views_.size() == kMaxViewCount) return nullptr;
   const std::string table_path = fmt::format("/proc/{}/mountinfo", thread_id);
   View view{UniqueDescriptor(::open(table_path.c_str(), O_RDONLY | O_CLOEXEC)),
-            read_mount_points(table_path, device_id_)};
+            read_mount_points(thread_id, device_id_)};
   // Another thread can change the root that both share.
   if (!view.change_monitor.is_valid() || identify_directory(root_path) != root) return nullptr;
   if (expiry_task_.size() == 0) expiry_task_.spawn(erase_unused_views());

@@ -1,13 +1,14 @@
 """Commands that a mount runs for a user without a key."""
 
 import errno
+import fcntl
 import os
 import signal
 import subprocess
 from pathlib import Path
 
 import pytest
-from harness import COMMAND_TIMEOUT_S, make_command, wait_until
+from harness import COMMAND_TIMEOUT_S, make_command, pause_processes, wait_until
 from user_host import DROP_OTHER_MOUNTS, OTHER_USER_ID, USER_ID, WITHOUT_CHANNEL, mount_for_users
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as other users")
@@ -159,6 +160,50 @@ def test_read_only_mount_permits_only_reads(host):
     for command in ("rm -r run", "rm run/a", "policy set run -N 1", "mirror delete --mirror-id 1 run/a"):
         assert b"read-only" in run_in_mount_namespace(host, script, *command.split(), exit_code=3).stderr
     assert len(host.cluster.get_layout("/run/a")["mirrors"]) == 2
+
+
+def test_read_only_subdirectory_permits_only_reads(host):
+    write_files(host.root / "run", USER_ID, "a")
+    write_files(host.root / "run/archive", USER_ID, "a")
+    script = 'mount --bind "$0/run" "$0/run"; cd "$0"'
+    run_in_mount_namespace(host, script, "rm", "run/a")
+    script += "; mount -o bind,ro run/archive run/archive"
+    assert run_in_mount_namespace(host, script, "cat", "ridge:/run/archive/a").stdout == CONTENTS
+    result = run_in_mount_namespace(host, script, "rm", "ridge:/run/archive/a", exit_code=3)
+    assert b"/run/archive is read-only" in result.stderr
+    assert (host.root / "run/archive/a").exists()
+
+
+@pytest.mark.parametrize("mount_arguments", ["-t tmpfs tmpfs covered", "--bind run covered",
+                                             "--bind /dev/null covered/a"])
+def test_covered_files_are_unreachable(host, mount_arguments):
+    write_files(host.root / "run", USER_ID, "a")
+    write_files(host.root / "covered", USER_ID, "a")
+    script = f'cd "$0"; mount {mount_arguments}'
+    for command in ("cat", "rm"):
+        result = run_in_mount_namespace(host, script, command, "ridge:/covered/a", exit_code=1)
+        assert b"covers a part of the store" in result.stderr
+    run_in_mount_namespace(host, script, "resync", "wait", "run")
+
+
+@pytest.mark.slow
+def test_lost_lock_fences_commands(host):
+    write_files(host.root / "run", USER_ID, "a", "b")
+    write_files(host.root / "run/tree", USER_ID, "a")
+    other_root = host.cluster.mount()
+    mount_pid, _ = find_mount_channels(host)
+    with open(host.root / "lock", "w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        host.run("rm", "run/b")
+        with pause_processes(mount_pid), open(other_root / "lock") as next_lock_file:
+            fcntl.flock(next_lock_file, fcntl.LOCK_EX)
+        for command in ("rm run/a", "rm -r run/tree", "trash restore run/b"):
+            assert b"lock" in host.run(*command.split(), exit_code=1).stderr
+        assert sorted(os.listdir(other_root / "run")) == ["a", "tree"]
+        assert os.listdir(other_root / "run/tree") == ["a"]
+        with pytest.raises(OSError):
+            fcntl.flock(lock_file, fcntl.LOCK_UN)
+    host.run("rm", "run/a")
 
 
 def test_mount_of_a_subdirectory_reaches_nothing_else(host):
