@@ -142,20 +142,56 @@ def test_diff_names_the_permissions_that_a_restore_takes_back(start_cluster, tmp
     assert {row["path"]: row["mode"] for row in rows} == {"/file": "0600", "/directory": "0700"}
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change owners")
+def test_restore_grants_no_access_that_was_revoked_or_added_later(start_cluster, tmp_path):
+    # The mode at the backup, the later modes, the later owner and group, and the expected mode.
+    cases = {"restricted": (0o644, [0o600], (0, 0), 0o600), "opened": (0o600, [0o644], (0, 0), 0o600),
+             "reverted": (0o644, [0o000, 0o644], (0, 0), 0o644), "removed": (0o644, [0o640], (0, 0), 0o640),
+             "set-id-cleared": (0o6755, [0o755], (0, 0), 0o755), "set-id-added": (0o755, [0o6755], (0, 0), 0o755),
+             "new-owner": (0o4750, [0o4750], (7, 0), 0o750), "new-group": (0o664, [], (0, 8), 0o644),
+             "denied-group": (0o604, [], (0, 8), 0o600)}
+    cluster = start_cluster(storage_count=2)
+    root = cluster.mount()
+    for name, (mode, *_) in cases.items():
+        (root / name).write_bytes(b"old")
+        (root / name).chmod(mode)
+    (root / "directory").mkdir()
+    set_acl(root / "directory", "u::7,u:1001:7,g::5,m::7,o::5")
+    cluster.run("backup", "create", tmp_path / "backup")
+    for name, (_, later_modes, owners, _) in cases.items():
+        os.chown(root / name, *owners)
+        for mode in later_modes:
+            (root / name).chmod(mode)
+    (root / "removed").unlink()
+    set_acl(root / "directory", "u::7,u:1002:0,g::5,g:2001:7,m::7,o::5")
+    for _ in range(2):
+        cluster.run_local("wipe", "meta-0")
+        restore_node(cluster, "meta-0", tmp_path / "backup")
+        cluster.run_local("up")
+        root = cluster.mount()
+        for name, (_, _, owners, expected_mode) in cases.items():
+            status = (root / name).stat()
+            assert (status.st_mode & 0o7777, status.st_uid, status.st_gid) == (expected_mode, *owners), name
+        [row] = cluster.run_json("stat", "ridge:/directory")
+        assert row["acl"] == "user::rwx,user:1002:---,group::r-x,group:2001:r-x,mask::rwx,other::r-x"
+    cluster.run("fsck")
+
+
 def test_restore_keeps_acls_and_diff_names_later_ones(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=2)
     directory = cluster.mount() / "directory"
     directory.mkdir()
     set_acl(directory, "u::7,u:1001:5,g::0,m::5,o::0", DEFAULT_ACL)
     (directory / "file").touch()
-    expected = cluster.run_json("stat", "ridge:/directory", "ridge:/directory/file")
+    [expected] = cluster.run_json("stat", "ridge:/directory")
     cluster.run("backup", "create", tmp_path / "backup")
     set_acl(directory / "file", "u::6,u:1002:4,g::0,m::4,o::0")
     cluster.run_local("wipe", "meta-0")
     restore_node(cluster, "meta-0", tmp_path / "backup")
     cluster.run_local("up")
     restored = cluster.run_json("stat", "ridge:/directory", "ridge:/directory/file")
-    assert {row["path"]: row["acl"] for row in restored} == {row["path"]: row["acl"] for row in expected}
+    assert {row["path"]: row["acl"] for row in restored} == {
+        "/directory": expected["acl"], "/directory/file": "user::rw-,user:1002:---,group::---,mask::r--,other::---"}
     [row] = cluster.run_json("backup", "diff", tmp_path / "backup", "--disks-are-current")
     assert row["acl"] == "user::rw-,user:1002:r--,group::---,mask::r--,other::---"
 

@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import COMMAND_TIMEOUT_S, make_command, pause_processes, wait_until
+from harness import COMMAND_TIMEOUT_S, make_command, wait_until
 from user_host import DROP_OTHER_MOUNTS, OTHER_USER_ID, USER_ID, WITHOUT_CHANNEL, mount_for_users
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as other users")
@@ -195,10 +195,14 @@ def test_lost_lock_fences_commands(host):
     with open(host.root / "lock", "w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         host.run("rm", "run/b")
-        with pause_processes(mount_pid), open(other_root / "lock") as next_lock_file:
-            fcntl.flock(next_lock_file, fcntl.LOCK_EX)
+        with open(other_root / "lock") as next_lock_file:
+            os.kill(mount_pid, signal.SIGSTOP)
+            try:
+                fcntl.flock(next_lock_file, fcntl.LOCK_EX)
+            finally:
+                os.kill(mount_pid, signal.SIGCONT)
         for command in ("rm run/a", "rm -r run/tree", "trash restore run/b"):
-            assert b"lock" in host.run(*command.split(), exit_code=1).stderr
+            assert b"has taken a lock" in host.run(*command.split(), exit_code=3).stderr
         assert sorted(os.listdir(other_root / "run")) == ["a", "tree"]
         assert os.listdir(other_root / "run/tree") == ["a"]
         with pytest.raises(OSError):

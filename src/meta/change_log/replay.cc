@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "meta/change_log/layout_replay.h"
 #include "meta/change_log/page_history.h"
+#include "meta/change_log/permission_replay.h"
 #include "meta/namespace/inode_allocator.h"
 
 namespace ridge {
@@ -81,6 +82,7 @@ class Replay {
       if (status) break;
       report_delay(status.error());
     }
+    co_await permissions_.restrict_inodes();
     finish_replay();
   }
 
@@ -181,6 +183,7 @@ class Replay {
       if (sequence++ < next_sequence_) continue;
       next_sequence_ = sequence;
       if (batch.fragment_index == 0) fragments_.emplace();
+      permissions_.add_changes(batch.changes);
       if (!fragments_) continue;
       *fragments_ += batch.layout_fragment;
       if (batch.has_next_fragment) continue;
@@ -242,6 +245,7 @@ class Replay {
   bool has_damaged_tail_ = false;
   bool has_gap_ = false;  // Batches before the last page are on none of the targets that this attempt read.
 
+  PermissionReplay permissions_{state_.shard};
   PageHistory history_;
   Status page_status_;
   uint64_t next_sequence_ = 0;

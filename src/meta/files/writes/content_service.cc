@@ -334,6 +334,8 @@ Result<ChangeContentsReply> ContentService::apply_commit(RequestContext& context
   RIDGE_TRY(status);
   if (layout.data_generation != old_generation || should_truncate) {
     Attributes times{.modification_time = inode.modification_time, .change_time = inode.change_time};
+    // A wrong clock has set such times, and they would otherwise stay in the future through all writes.
+    if (times.change_time > context.now + kMaxWriteTimeOffset) times = {};
     apply_write_time(select_write_time(state_.shard, context, request), times);
     record_content_change(context.caller, times.change_time, inode);
     inode.modification_time =
