@@ -104,7 +104,8 @@ Result<CommandChannel> CommandServer::open_channel(uint32_t user_id, pid_t threa
                          .meta_addresses = options_.meta_addresses,
                          .shard_timeout = options_.shard_timeout};
   RIDGE_ASSIGN(UniqueDescriptor socket, listen_on_local_socket(channel.socket_name));
-  tasks_.spawn(serve_channel(channel.socket_name, std::move(socket), secret, {.peer = {.user_id = user_id}, .view = std::move(view)}));
+  tasks_.spawn(serve_channel(channel.socket_name, std::move(socket), secret,
+                             {.peer = {.user_id = user_id}, .view = std::move(view)}));
   return channel;
 }
 
@@ -144,10 +145,12 @@ bool CommandServer::is_server_address(const Address& address, Route route) const
 
 // A command may act for the holder of any lock of the mount, so it is fenced like a system call.
 Task<Status> CommandServer::apply_restrictions(const ChannelState& channel, ForwardCallRequest& request) {
-  if (request.method == ReadBlobRequest::kMethod) co_return co_await mount_caller_.check_fences(channel.peer.user_id);
+  if (request.method == ReadBlobRequest::kMethod)
+    co_return co_await mount_caller_.check_fences(channel.peer.user_id);
   if (is_read_only_request(request.method, request.message.unwrap_message())) co_return {};
   if (channel.view.read_only_path) {
-    co_return make_error(ErrorCode::kNotPermitted, "a change needs a key, because the mount on {} is read-only",
+    co_return make_error(ErrorCode::kNotPermitted,
+                         "a change needs a key, because the mount on {} is read-only",
                          *channel.view.read_only_path);
   }
   if (!channel.has_writable_mount) {
@@ -155,7 +158,8 @@ Task<Status> CommandServer::apply_restrictions(const ChannelState& channel, Forw
                          request.method);
   }
   LockFences& fences = mount_caller_.get_lock_fences();
-  RIDGE_CO_TRY(co_await fences.wait_for_inherited_holders(std::clamp(request.timeout, Duration{}, kMaxCallTimeout)));
+  RIDGE_CO_TRY(
+      co_await fences.wait_for_inherited_holders(std::clamp(request.timeout, Duration{}, kMaxCallTimeout)));
   co_return set_lock_fences(request.method, fences.list_fences(), request.message);
 }
 

@@ -147,7 +147,8 @@ def test_restore_grants_no_access_that_was_revoked_or_added_later(start_cluster,
     # The mode at the backup, the later modes, the later owner and group, and the expected mode.
     cases = {"restricted": (0o644, [0o600], (0, 0), 0o600), "opened": (0o600, [0o644], (0, 0), 0o600),
              "reverted": (0o644, [0o000, 0o644], (0, 0), 0o644), "removed": (0o644, [0o640], (0, 0), 0o640),
-             "set-id-cleared": (0o6755, [0o755], (0, 0), 0o755), "set-id-added": (0o755, [0o6755], (0, 0), 0o755),
+             "set-id-cleared": (0o6755, [0o755], (0, 0), 0o755),
+             "set-id-added": (0o755, [0o6755], (0, 0), 0o755),
              "new-owner": (0o4750, [0o4750], (7, 0), 0o750), "new-group": (0o664, [], (0, 8), 0o644),
              "denied-group": (0o604, [], (0, 8), 0o600)}
     cluster = start_cluster(storage_count=2)
@@ -191,7 +192,8 @@ def test_restore_keeps_acls_and_diff_names_later_ones(start_cluster, tmp_path):
     cluster.run_local("up")
     restored = cluster.run_json("stat", "ridge:/directory", "ridge:/directory/file")
     assert {row["path"]: row["acl"] for row in restored} == {
-        "/directory": expected["acl"], "/directory/file": "user::rw-,user:1002:---,group::---,mask::r--,other::---"}
+        "/directory": expected["acl"],
+        "/directory/file": "user::rw-,user:1002:---,group::---,mask::r--,other::---"}
     [row] = cluster.run_json("backup", "diff", tmp_path / "backup", "--disks-are-current")
     assert row["acl"] == "user::rw-,user:1002:r--,group::---,mask::r--,other::---"
 

@@ -14,7 +14,8 @@ bool has_effective_acl(const Permissions& permissions) {
 
 // Returns the entries after the mask. The owning group is a named one, so that it compares by its id.
 AclEntries list_effective_entries(const Permissions& permissions) {
-  AclEntries entries = has_effective_acl(permissions) ? permissions.acl_entries : AclEntries{{.access = S_IRWXO}};
+  AclEntries entries =
+      has_effective_acl(permissions) ? permissions.acl_entries : AclEntries{{.access = S_IRWXO}};
   for (AclEntry& entry : entries) {
     entry.access &= (permissions.mode & S_IRWXG) >> 3;
     if (entry.tag == AclTag::kOwningGroup) entry = {AclTag::kGroup, permissions.group_id, entry.access};
@@ -28,7 +29,8 @@ const AclEntry* find_same_entry(const AclEntries& entries, const AclEntry& entry
   return match != entries.end() ? &*match : nullptr;
 }
 
-// Limits each class of `logged`, except the owner, to the least access that one of its users has in `restored`.
+// Limits each class of `logged`, except the owner, to the least access that one of its users has in
+// `restored`.
 void restrict_classes(const Permissions& restored, Permissions& logged) {
   const AclEntries old_entries = list_effective_entries(restored);
   AclEntries new_entries = list_effective_entries(logged);
@@ -60,7 +62,8 @@ void restrict_classes(const Permissions& restored, Permissions& logged) {
 
 Permissions intersect_permissions(FileType type, const Permissions& restored, Permissions logged) {
   const bool has_same_group = logged.group_id == restored.group_id;
-  if (has_same_group && logged.acl_entries == restored.acl_entries && (logged.mode & restored.mode & S_IRWXG) != 0)
+  if (has_same_group && logged.acl_entries == restored.acl_entries &&
+      (logged.mode & restored.mode & S_IRWXG) != 0)
     logged.mode &= restored.mode | ~(S_IRWXG | S_IRWXO);
   else
     restrict_classes(restored, logged);

@@ -34,7 +34,8 @@ SIMULATION_TEST(PermissionIntersection, GrantsOnlyWhatBothGrant) {
     EXPECT_EQ(intersect_permissions(FileType::kRegular, restored, restored), restored);
     for (const uint32_t user_id : {1U, 2U, 3U, kOwnerId}) {
       for (const std::vector<uint32_t>& group_ids : group_lists) {
-        const Credentials user{.user_id = user_id, .group_id = group_ids.front(), .supplementary_group_ids = group_ids};
+        const Credentials user{
+            .user_id = user_id, .group_id = group_ids.front(), .supplementary_group_ids = group_ids};
         for (const AccessMask access : {1, 2, 4}) {
           EXPECT_GE(find_denied_access(user, result, access),
                     find_denied_access(user, restored, access) | find_denied_access(user, logged, access))
@@ -61,7 +62,8 @@ SIMULATION_TEST_F(PermissionRestore, RestrictsAllPartitionsOfADirectory) {
   CO_ASSERT_ASSIGN(const InodeReply directory,
                    co_await client->get_namespace().make_directory({}, kRootInode, "large", 0755));
   const InodeId directory_id = directory.attributes.inode_id;
-  for (int index = 0; index < 40; ++index) CO_ASSERT_OK(co_await put_file(fmt::format("/large/{}", index), ""));
+  for (int index = 0; index < 40; ++index)
+    CO_ASSERT_OK(co_await put_file(fmt::format("/large/{}", index), ""));
   co_await back_up("/backups/1");
   CO_ASSERT_ASSIGN(const Attributes changed,
                    co_await client->set_attributes({}, directory_id, {.mode = 0700, .user_id = 7}));
