@@ -40,9 +40,10 @@ bool has_owner_tokens(const Shard& shard) {
 }
 
 // Returns nullopt if the caller may not see the entry. `access` is what the request needs of the directory.
-std::optional<TrashListing> describe_entry(Shard& shard, const Identity& identity, RequestContext& context,
+std::optional<TrashListing> describe_entry(Namespace& services, const Identity& identity, RequestContext& context,
                                            const TrashRecord& record, AccessMask access,
                                            DirectoryOwnership ownership) {
+  Shard& shard = services.shard;
   const Caller& caller = context.caller;
   const TrashEntryId& id = record.id;
   const Result<Inode> inode = record.directory ? Result<Inode>(*record.directory)
@@ -59,7 +60,7 @@ std::optional<TrashListing> describe_entry(Shard& shard, const Identity& identit
   TrashListing listing{id, inode->type, get_attributes(*inode).size, may_restore ? record.order.user_id : 0,
                        make_trash_position(id)};
   listing.is_expired = record.directory && (record.order.retention == 0s ||
-                                            context.now >= id.deletion_time + record.order.retention);
+                                            services.lifetime.get_trash().read_retention_time() >= get_retention_end(record));
   listing.is_lost = inode->contents.layout.chunk_counts.lost > 0;
   if (may_restore) listing.restore_token = issue_token(shard, identity, TrashRight::kRestore, id);
   if (may_purge) listing.purge_token = issue_token(shard, identity, TrashRight::kPurge, id);
@@ -116,7 +117,7 @@ Task<Result<ListTrashRequest::Reply>> handle_list(Namespace& services, const Ide
       const std::vector<TrashRecord> records = TrashTable::list_entries(
           context.transaction, request.directory_id, prefix, position, kListPageSize);
       for (const TrashRecord& record : records) {
-        if (auto listing = describe_entry(services.shard, identity, context, record, access, ownership))
+        if (auto listing = describe_entry(services, identity, context, record, access, ownership))
           reply.entries.push_back(std::move(*listing));
       }
       if (!records.empty()) position = make_trash_position(records.back().id) + '\0';

@@ -51,8 +51,9 @@ Task<> TrashPurger::purge_expired_entries() {
     std::vector<TrashEntryId> directory_ids;
     {
       const BackgroundTransaction transaction(shard_.get_leadership());
+      table_.save_retention_time(*transaction);
       const WallTime end_time =
-          check_metadata_space(shard_) ? get_runtime().get_wall_time() : WallTime::max();
+          check_metadata_space(shard_) ? table_.read_retention_time() : WallTime::max();
       const std::vector<TrashRecord> records =
           TrashTable::list_expiring_entries(*transaction, end_time, kExpiryBatchSize, start);
       if (records.size() == kExpiryBatchSize) previous = records.back();
@@ -81,7 +82,7 @@ Task<> TrashPurger::purge_empty_directories(std::vector<TrashEntryId> directory_
   co_await shard_.get_leadership().wait_for_capacity();
   if (services_.lifetime.may_lack_links()) co_return;
   const BackgroundTransaction transaction(shard_.get_leadership());
-  const WallTime now = get_runtime().get_wall_time();
+  const WallTime now = table_.read_retention_time();
   for (const TrashEntryId& id : directory_ids) {
     const std::optional<TrashRecord> directory = TrashTable::find_entry(*transaction, id);
     if (!directory) continue;  // Restored meanwhile.
@@ -89,7 +90,7 @@ Task<> TrashPurger::purge_empty_directories(std::vector<TrashEntryId> directory_
     if (child == child_expiry_times.end())
       table_.purge_entry(*transaction, *directory);
     else if (get_expiry_time(*directory) <= now)
-      table_.postpone_expiry(*transaction, *directory, std::max(child->second, now) + kCheckInterval);
+      table_.postpone_expiry(*transaction, *directory, now + std::max<Duration>(child->second - get_runtime().get_wall_time(), 0s) + kCheckInterval);
   }
 }
 
@@ -115,7 +116,7 @@ Task<Result<FindTrashChildrenRequest::Reply>> TrashPurger::find_children(const I
         for (const InodeId directory_id : request.directory_ids) {
           for (const TrashRecord& child :
                TrashTable::list_entries(context.transaction, directory_id, {}, {}, 1))
-            reply.children.push_back({directory_id, get_expiry_time(child)});
+            reply.children.push_back({directory_id, context.now + (get_expiry_time(child) - table_.read_retention_time())});
         }
         return reply;
       });

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/format_version.h"
 #include "base/simulation_hooks.h"
 #include "layout/pools.h"
 #include "meta/files/target_index.h"
@@ -13,6 +14,7 @@ namespace ridge {
 namespace {
 
 constexpr uint64_t kPoolShareDivisor = 10;
+constexpr Duration kClockSaveInterval = 10min;
 constexpr size_t kSurveyPageSize = RIDGE_STEP_SIZE(SurveyTrashRequest::kMaxFileCount);
 
 enum class TrashPositionKind : uint8_t { kName = 0, kAlias };
@@ -20,6 +22,9 @@ static_assert(kFirstAliasPosition.front() == static_cast<char>(TrashPositionKind
 
 struct TrashTotalsRecord {
   std::vector<TrashCharge> charges;
+  // Both are zero before format version 6.
+  WallTime retention_time;
+  WallTime last_removal_time;
 };
 
 uint64_t encode_time(WallTime time) { return std::max<int64_t>(time.time_since_epoch().count(), 0); }
@@ -95,9 +100,11 @@ double measure_target_share(Transaction& transaction, const Inode& inode, const 
 
 }  // namespace
 
-WallTime get_expiry_time(const TrashRecord& record) {
-  return record.id.deletion_time + record.order.retention + record.expiry_delay;
+WallTime get_retention_end(const TrashRecord& record) {
+  return record.id.deletion_time + record.clock_offset + record.order.retention;
 }
+
+WallTime get_expiry_time(const TrashRecord& record) { return get_retention_end(record) + record.expiry_delay; }
 
 std::string make_trash_position(std::string_view name) {
   return make_key(name.empty() ? TrashPositionKind::kAlias : TrashPositionKind::kName, name, uint8_t{0});
@@ -125,15 +132,46 @@ TrashTable::TrashTable(Shard& shard, FileStore& files, InodeLifetime& lifetime)
       load_record<TrashTotalsRecord>(*BackgroundTransaction(shard_.get_leadership()), make_totals_key());
   if (totals) {
     for (const auto& [pool_id, byte_count] : totals->charges) stored_bytes_[pool_id] = byte_count;
+    stored_retention_time_ = totals->retention_time;
+    retention_clock_.resume_from(stored_retention_time_);
+    last_removal_time_ = totals->last_removal_time;
   }
   shard_.add_flush_hook(std::bind_front(&TrashTable::flush, this));
 }
 
 void TrashTable::flush(Transaction& transaction) {
   if (!std::exchange(is_dirty_, false)) return;
-  TrashTotalsRecord totals;
+  if (retention_clock_.has_started()) stored_retention_time_ = retention_clock_.read_time();
+  TrashTotalsRecord totals{.retention_time = stored_retention_time_, .last_removal_time = last_removal_time_};
   for (const auto& [pool_id, byte_count] : stored_bytes_) totals.charges.push_back({pool_id, byte_count});
   transaction.put(make_totals_key(), encode(totals));
+}
+
+bool TrashTable::has_stored_clocks() const {
+  // A new leader may not have the newest map yet.
+  return retention_clock_.has_started() ||
+         is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version);
+}
+
+WallTime TrashTable::read_retention_time() {
+  if (!has_stored_clocks()) return get_runtime().get_wall_time();
+  return retention_clock_.read_time();
+}
+
+void TrashTable::save_retention_time(Transaction& transaction) {
+  if (!has_stored_clocks() || read_retention_time() < stored_retention_time_ + kClockSaveInterval ||
+      !has_entries(transaction))
+    return;
+  is_dirty_ = true;
+  flush(transaction);
+}
+
+WallTime TrashTable::assign_removal_time(bool has_retention) {
+  if (!has_stored_clocks()) return {};
+  // The log entry that removes the name, or prepares that, also stores the time.
+  is_dirty_ |= has_retention;
+  last_removal_time_ = std::max(get_runtime().get_wall_time(), last_removal_time_ + Duration(1));
+  return last_removal_time_;
 }
 
 void TrashTable::mark_enabled(Transaction& transaction) {
@@ -167,6 +205,10 @@ void TrashTable::add_entry(RequestContext& context, Inode& inode, const Link& li
           std::max(record.id.deletion_time, inode.trashed_links.back().deletion_time + Duration(1));
     }
     inode.trashed_links.push_back({link, record.id.deletion_time});
+  }
+  if (has_stored_clocks()) {
+    record.clock_offset = read_retention_time() - record.id.deletion_time;
+    is_dirty_ = true;
   }
   put_record(context.transaction, record);
 }

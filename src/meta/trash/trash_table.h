@@ -4,6 +4,7 @@
 
 #include "meta/namespace/peer_messages.h"
 #include "meta/shard.h"
+#include "meta/trash/retention_clock.h"
 #include "protocol/trash_messages.h"
 
 namespace ridge {
@@ -19,9 +20,12 @@ struct TrashRecord {
   Duration expiry_delay{};         // How long a directory is kept after its retention, for entries below it.
   // Of the inode after the removal. Zero before format version 6, when it was `id.deletion_time`.
   WallTime change_time;
+  // The shard's RetentionClock at the removal, minus `id.deletion_time`. Zero before format version 6.
+  Duration clock_offset{};
 };
 
-// Returns when the entry is due for a purge.
+// Both are by the shard's RetentionClock. The second returns when the entry is due for a purge.
+WallTime get_retention_end(const TrashRecord& record);
 WallTime get_expiry_time(const TrashRecord& record);
 
 // Returns the part of an entry's key that follows its directory.
@@ -44,6 +48,14 @@ class TrashTable {
   // whatever its retention, because it may be the only path to others.
   static void mark_enabled(Transaction& transaction);
   static bool was_ever_enabled(Transaction& transaction);
+
+  // Returns the time of the RetentionClock, or before format version 6 the wall time.
+  WallTime read_retention_time();
+  // Stores that clock if the stored time is old. A new leader repeats the time since.
+  void save_retention_time(Transaction& transaction);
+  // For TrashOrder::time of a name on this shard. It is later than the earlier results, also those of earlier
+  // leaders if `has_retention`. Zero before format version 6.
+  WallTime assign_removal_time(bool has_retention);
 
   // `inode` has lost the name `link`, or is a directory that is being erased.
   void add_entry(RequestContext& context, Inode& inode, const Link& link, const TrashOrder& order);
@@ -89,11 +101,15 @@ class TrashTable {
   void erase_entries(Transaction& transaction, Inode& inode, size_t count);
   void remove_charge(const TrashCharge& charge);
   void flush(Transaction& transaction);
+  bool has_stored_clocks() const;
 
   Shard& shard_;
   FileStore& files_;
   InodeLifetime& lifetime_;
   absl::btree_map<PoolId, uint64_t> stored_bytes_;  // Has no zeros.
+  RetentionClock retention_clock_;
+  WallTime stored_retention_time_;
+  WallTime last_removal_time_;
   bool is_dirty_ = false;
   Condition entry_added_;
 };
