@@ -6,8 +6,8 @@
 
 namespace ridge {
 
-// The time against which a shard's trash entries expire. It starts at the wall time, and then advances only with
-// the monotonic time of the shard's leaders, so a wrong wall clock cannot shorten a retention.
+// The time against which a shard's trash entries expire. It starts at the wall time, and then advances only
+// with the monotonic time of the shard's leaders, so a wrong wall clock cannot shorten a retention.
 class RetentionClock {
  public:
   // `stored_time` is zero if the clock has never run. A new leader continues from it.

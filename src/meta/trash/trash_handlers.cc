@@ -40,9 +40,9 @@ bool has_owner_tokens(const Shard& shard) {
 }
 
 // Returns nullopt if the caller may not see the entry. `access` is what the request needs of the directory.
-std::optional<TrashListing> describe_entry(Namespace& services, const Identity& identity, RequestContext& context,
-                                           const TrashRecord& record, AccessMask access,
-                                           DirectoryOwnership ownership) {
+std::optional<TrashListing> describe_entry(Namespace& services, const Identity& identity,
+                                           RequestContext& context, const TrashRecord& record,
+                                           AccessMask access, DirectoryOwnership ownership) {
   Shard& shard = services.shard;
   const Caller& caller = context.caller;
   const TrashEntryId& id = record.id;
@@ -59,8 +59,9 @@ std::optional<TrashListing> describe_entry(Namespace& services, const Identity& 
   if (!may_restore && !may_list) return std::nullopt;
   TrashListing listing{id, inode->type, get_attributes(*inode).size, may_restore ? record.order.user_id : 0,
                        make_trash_position(id)};
-  listing.is_expired = record.directory && (record.order.retention == 0s ||
-                                            services.lifetime.get_trash().read_retention_time() >= get_retention_end(record));
+  listing.is_expired =
+      record.directory && (record.order.retention == 0s ||
+                           services.lifetime.get_trash().read_retention_time() >= get_retention_end(record));
   listing.is_lost = inode->contents.layout.chunk_counts.lost > 0;
   if (may_restore) listing.restore_token = issue_token(shard, identity, TrashRight::kRestore, id);
   if (may_purge) listing.purge_token = issue_token(shard, identity, TrashRight::kPurge, id);

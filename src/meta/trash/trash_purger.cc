@@ -52,8 +52,7 @@ Task<> TrashPurger::purge_expired_entries() {
     {
       const BackgroundTransaction transaction(shard_.get_leadership());
       table_.save_retention_time(*transaction);
-      const WallTime end_time =
-          check_metadata_space(shard_) ? table_.read_retention_time() : WallTime::max();
+      const WallTime end_time = check_metadata_space(shard_) ? table_.read_retention_time() : WallTime::max();
       const std::vector<TrashRecord> records =
           TrashTable::list_expiring_entries(*transaction, end_time, kExpiryBatchSize, start);
       if (records.size() == kExpiryBatchSize) previous = records.back();
@@ -90,7 +89,9 @@ Task<> TrashPurger::purge_empty_directories(std::vector<TrashEntryId> directory_
     if (child == child_expiry_times.end())
       table_.purge_entry(*transaction, *directory);
     else if (get_expiry_time(*directory) <= now)
-      table_.postpone_expiry(*transaction, *directory, now + std::max<Duration>(child->second - get_runtime().get_wall_time(), 0s) + kCheckInterval);
+      table_.postpone_expiry(
+          *transaction, *directory,
+          now + std::max<Duration>(child->second - get_runtime().get_wall_time(), 0s) + kCheckInterval);
   }
 }
 
@@ -116,7 +117,8 @@ Task<Result<FindTrashChildrenRequest::Reply>> TrashPurger::find_children(const I
         for (const InodeId directory_id : request.directory_ids) {
           for (const TrashRecord& child :
                TrashTable::list_entries(context.transaction, directory_id, {}, {}, 1))
-            reply.children.push_back({directory_id, context.now + (get_expiry_time(child) - table_.read_retention_time())});
+            reply.children.push_back(
+                {directory_id, context.now + (get_expiry_time(child) - table_.read_retention_time())});
         }
         return reply;
       });

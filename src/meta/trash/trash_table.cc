@@ -104,7 +104,9 @@ WallTime get_retention_end(const TrashRecord& record) {
   return record.id.deletion_time + record.clock_offset + record.order.retention;
 }
 
-WallTime get_expiry_time(const TrashRecord& record) { return get_retention_end(record) + record.expiry_delay; }
+WallTime get_expiry_time(const TrashRecord& record) {
+  return get_retention_end(record) + record.expiry_delay;
+}
 
 std::string make_trash_position(std::string_view name) {
   return make_key(name.empty() ? TrashPositionKind::kAlias : TrashPositionKind::kName, name, uint8_t{0});

@@ -59,8 +59,12 @@ class WrongClock : public TrashFixture {
 };
 
 SIMULATION_TEST_F(WrongClock, ForwardJumpKeepsTheRetention) { co_await check_retention(0h, 48h); }
-SIMULATION_TEST_F(WrongClock, RemovalUnderAClockThatIsBehindKeepsTheRetention) { co_await check_retention(-48h, 48h); }
-SIMULATION_TEST_F(WrongClock, RemovalUnderAClockThatIsAheadKeepsTheRetention) { co_await check_retention(48h, -48h); }
+SIMULATION_TEST_F(WrongClock, RemovalUnderAClockThatIsBehindKeepsTheRetention) {
+  co_await check_retention(-48h, 48h);
+}
+SIMULATION_TEST_F(WrongClock, RemovalUnderAClockThatIsAheadKeepsTheRetention) {
+  co_await check_retention(48h, -48h);
+}
 
 SIMULATION_TEST_F(WrongClock, RetentionContinuesAcrossRestarts) {
   CO_ASSERT_OK(co_await start());
