@@ -190,8 +190,8 @@ class Replay {
       if (sequence++ < unapplied_sequence_) continue;
       unapplied_sequence_ = sequence;
       next_sequence_ = std::max(next_sequence_, sequence);
-      if (batch.fragment_index == 0) fragments_.emplace();
       permissions_.add_changes(batch.changes);
+      if (batch.fragment_index == 0) fragments_.emplace();
       if (!fragments_) continue;
       *fragments_ += batch.layout_fragment;
       if (batch.has_next_fragment) continue;

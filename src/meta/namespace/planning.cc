@@ -1,6 +1,5 @@
 #include "meta/namespace/planning.h"
 
-#include "base/format_version.h"
 #include "base/simulation_hooks.h"
 #include "meta/namespace/changes.h"
 #include "meta/namespace/entries.h"
@@ -14,10 +13,10 @@ Result<InspectEntryReply> read_entry(Namespace& services, Transaction& transacti
                                      const Link& link) {
   RequestContext context{transaction, caller, SessionId{}, WallTime{}};
   RIDGE_ASSIGN(const NameSlot slot, find_name(services, context, link.directory_id, link.name));
-  const bool has_time = is_feature_enabled(Feature::kFormatVersion6, services.shard.get_map().format_version);
+  const Duration retention = slot.directory->directory->trash_retention;
   return InspectEntryReply{
-      slot.entry, get_attributes(*slot.directory), is_removal_restricted(caller, *slot.directory),
-      slot.directory->directory->trash_retention, has_time ? get_runtime().get_wall_time() : WallTime()};
+      slot.entry, get_attributes(*slot.directory), is_removal_restricted(caller, *slot.directory), retention,
+      slot.entry.exists() ? services.lifetime.get_trash().assign_removal_time(retention > 0s) : WallTime()};
 }
 
 Result<InspectEntryReply> inspect_local_entry(Namespace& services, const Caller& caller, const Link& link) {
