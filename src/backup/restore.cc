@@ -104,6 +104,8 @@ void adapt_root_keys(Transaction& transaction, const std::optional<ClusterFormat
   header->epoch += get_wall_time_s() * kMaxEpochsPerSecond;
   header->epoch = skip_used_values(header->epoch, kMaxEpochsPerSecond, incarnation);
   header->is_restored = true;
+  // The pause may have ended after the backup.
+  if (incarnation.marker) header->settings.is_resync_paused = false;
   header->is_overridden = !incarnation.marker;
   // After a restore, no node can join before this term commits, so this node has the format.
   if (incarnation.marker) apply_format(transaction, format.value(), *header);
@@ -125,8 +127,12 @@ void adapt_root_keys(Transaction& transaction, const std::optional<ClusterFormat
   update_root_records<TargetRecord>(transaction, header->epoch, [&](TargetRecord& target) {
     // It rises at most once in each epoch, so no earlier incarnation has had this value.
     target.info.reconcile_sequence = header->epoch;
-    // A failed or removed target may have returned or been enabled after the backup.
-    if (incarnation.marker) target.info.is_declared_lost = target.is_held_failed = false;
+    if (!incarnation.marker) return;
+    // A failed, removed or draining target may have returned or been enabled after the backup.
+    target.info.is_declared_lost = target.is_held_failed = false;
+    if (target.is_removed) return;
+    target.is_drained_by_operator = false;
+    target.info.is_draining = target.has_write_failure;
   });
 }
 

@@ -178,6 +178,21 @@ def test_restore_grants_no_access_that_was_revoked_or_added_later(start_cluster,
     cluster.run("fsck")
 
 
+def test_restore_ends_the_drains_and_the_pause_of_the_backup(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=3)
+    cluster.run("server", "drain", "storage-0")
+    cluster.run("resync", "pause")
+    cluster.run("backup", "create", tmp_path / "backup")
+    cluster.run("resync", "resume")
+    cluster.run("server", "enable", "storage-0")
+    cluster.run_local("wipe", "meta-0")
+    restore_node(cluster, "meta-0", tmp_path / "backup")
+    cluster.run_local("up")
+    assert not any(row["draining"] for row in cluster.run_json("server", "list"))
+    cluster.write_file("/file", b"new")
+    cluster.wait_for_resync()
+
+
 def test_restore_keeps_acls_and_diff_names_later_ones(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=2)
     directory = cluster.mount() / "directory"
