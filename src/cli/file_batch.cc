@@ -6,12 +6,14 @@
 #include <filesystem>
 
 #include "api/mount_table.h"
+#include "cli/mount_query.h"
 #include "cli/progress.h"
 #include "client/namespace/directory_times.h"
 #include "client/namespace/tree_walk.h"
 #include "config/client_config.h"
 #include "config/quantities.h"
 #include "runtime/real/real_runtime.h"
+#include "vfs/fence_query.h"
 
 namespace ridge {
 namespace {
@@ -23,6 +25,21 @@ std::string select_config_path(const GlobalOptions& global, const Operand& first
   if (!global.config_path.empty() || (variable != nullptr && *variable != '\0')) return global.config_path;
   const std::string& path = first_operand.mount_config_path;
   return ::access(path.c_str(), R_OK) == 0 && load_client_config(path) ? path : "";
+}
+
+// Asks the mount of the longest prefix of `path` that answers. It blocks.
+Status check_mount_fences(std::filesystem::path path) {
+  while (true) {
+    // A symbolic link may lead to another mount. With a trailing slash, it is resolved like a directory.
+    if (std::error_code error; !std::filesystem::is_symlink(path, error)) {
+      const Result<EmptyReply> reply = query_mount<EmptyReply>(path, kFenceQuery);
+      if (reply) return {};
+      if (reply.has_error_code(ErrorCode::kIo) || is_outage(reply.error())) return reply.error();
+    }
+    if (!path.has_filename()) path = path.parent_path();
+    if (path == "." || path == path.root_path()) return {};
+    path = path.has_parent_path() ? path.parent_path() / "" : ".";
+  }
 }
 
 bool is_selected(const Selection& selection, FileType type) {
@@ -117,6 +134,9 @@ Task<Status> FileBatch::connect_and_run(const Body& body) {
     co_return make_error(ErrorCode::kInvalidArgument, "--files-from {} has no PATH", arguments_.list_path);
   if (!first_operand) co_return {};
   const std::string config_path = select_config_path(global_, *first_operand);
+  // With the mount's key the command acts for that mount's processes, which may have lost a lock.
+  if (options_.is_mutating && !config_path.empty() && config_path == first_operand->mount_config_path)
+    RIDGE_CO_TRY(co_await run_blocking(std::bind_front(check_mount_fences, first_operand->text)));
   const bool is_mounted = !first_operand->mount_config_path.empty() || first_operand->error;
   Result<std::unique_ptr<Session>> session = co_await Session::connect(
       config_path, options_.timeout, load_client_config, is_mounted ? first_operand->text : ".");

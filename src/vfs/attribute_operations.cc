@@ -6,6 +6,7 @@
 #include "admin/usage.h"
 #include "base/simulation_hooks.h"
 #include "client/namespace/directory_times.h"
+#include "vfs/fence_query.h"
 #include "vfs/operations.h"
 #include "vfs/queries.h"
 
@@ -414,7 +415,7 @@ Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string nam
     reply_with_xattr_bytes(request, "", capacity);
     co_return {};
   }
-  if (name.starts_with(kQueryPrefix) || name == kLocationQuery) {
+  if (name.starts_with(kQueryPrefix) || name == kLocationQuery || name == kFenceQuery) {
     std::string reply;
     RIDGE_CO_TRY(co_await request.run_until_interrupted(request.get_context().queries.answer_query(
         request.get_credentials(), inode_id, std::move(name), reply)));

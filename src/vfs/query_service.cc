@@ -6,6 +6,7 @@
 #include "admin/cluster_view.h"
 #include "admin/tree_wait.h"
 #include "admin/usage.h"
+#include "vfs/fence_query.h"
 
 namespace ridge {
 namespace {
@@ -46,6 +47,9 @@ Task<Status> QueryService::answer_query(Credentials credentials, InodeId inode_i
     reply = encode_reply(co_await get_tree_report(client_.get_connection(), credentials, inode_id));
   } else if (name == kLocationQuery) {
     reply = encode_reply(co_await locate_directory(inode_id));
+  } else if (name == kFenceQuery) {
+    const Status status = co_await client_.get_shard_caller().check_fences();
+    reply = encode(QueryReply<EmptyReply>{.error = status ? std::nullopt : std::optional(status.error())});
   } else if (name == kProbeQuery) {
     reply = encode_reply(co_await probe_servers());
   } else if (absl::ConsumePrefix(&argument, kWaitQueryPrefix) && absl::SimpleAtoi(argument, &timeout_ms)) {

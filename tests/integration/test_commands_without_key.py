@@ -203,11 +203,14 @@ def test_lost_lock_fences_commands(host):
                 os.kill(mount_pid, signal.SIGCONT)
         for command in ("rm run/a", "rm -r run/tree", "trash restore run/b"):
             assert b"has taken a lock" in host.run(*command.split(), exit_code=3).stderr
+        # Root can read the mount's key, and so uses no channel.
+        assert b"has taken a lock" in host.run("rm", "run/a", user=0, exit_code=1).stderr
         assert sorted(os.listdir(other_root / "run")) == ["a", "tree"]
         assert os.listdir(other_root / "run/tree") == ["a"]
         with pytest.raises(OSError):
             fcntl.flock(lock_file, fcntl.LOCK_UN)
     host.run("rm", "run/a")
+    host.run("rm", "-r", "run/tree", user=0)
 
 
 def test_mount_of_a_subdirectory_reaches_nothing_else(host):
