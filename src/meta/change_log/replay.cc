@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "meta/change_log/layout_replay.h"
 #include "meta/change_log/page_history.h"
+#include "meta/change_log/permission_replay.h"
 #include "meta/namespace/inode_allocator.h"
 
 namespace ridge {
@@ -81,6 +82,7 @@ class Replay {
       if (status) break;
       report_delay(status.error());
     }
+    co_await permissions_.restrict_inodes();
     finish_replay();
   }
 
@@ -188,6 +190,7 @@ class Replay {
       if (sequence++ < unapplied_sequence_) continue;
       unapplied_sequence_ = sequence;
       next_sequence_ = std::max(next_sequence_, sequence);
+      permissions_.add_changes(batch.changes);
       if (batch.fragment_index == 0) fragments_.emplace();
       if (!fragments_) continue;
       *fragments_ += batch.layout_fragment;
@@ -250,6 +253,7 @@ class Replay {
   bool has_damaged_tail_ = false;
   bool has_gap_ = false;  // Batches before the last page are on none of the targets that this attempt read.
 
+  PermissionReplay permissions_{state_.shard};
   PageHistory history_;
   Status page_status_;
   uint64_t next_sequence_ = 0;
