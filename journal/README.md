@@ -121,6 +121,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [561](561-rolling-upgrades.md) Rolling upgrades
 - [700](700-failed-checks-on-a-leader.md) A failed check on a shard's leader
 - [750](750-old-sole-voter.md) Telling an old sole voter from a current one
+- [771](771-permissions-after-a-restore.md) Permissions after a restore
 
 ## Namespace, sessions, leases and locks
 
@@ -159,6 +160,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [590](590-trash.md) Trash
 - [610](610-lifecycle-rules.md) Lifecycle rules
 - [730](730-no-deferred-creates.md) Deferred creates are removed
+- [772](772-trash-clocks.md) The clocks of the trash
 
 ## The mount
 
@@ -216,6 +218,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [551](551-acls.md) POSIX ACLs
 - [552](552-owner-quotas.md) Quotas of users and groups, and of stored bytes
 - [701](701-permissions-of-restored-contents.md) The permissions of contents that return
+- [770](770-command-view.md) A command without a key gets no more than its own mounts
 
 ## Commands, libraries and packages
 
