@@ -19,6 +19,8 @@ Release 0.5.0 has left ids that look like those of a running conversion.
 | A new field that confirms them | Rejected. It cannot be set before `upgrade finalize`, so the single copy would stay possible until then |
 | An id that names no mirror, in the newest mirror's own `replacement_id` | Chosen. Format version 5 ignores such an id. A conversion that 0.5.0 began keeps both sets of mirrors, which wastes space and loses nothing |
 
+That id was first a constant, which [survived the edits of a 0.5.0 leader](bugs/conversion-marker-survives-older-leader.md). It is now a checksum of the set of mirrors.
+
 ## Protection
 
 Waits and counts read the stored chunk flags, and `ridge layout` calls `assess_chunk`. They disagreed where copies have different layers.

@@ -3,19 +3,15 @@
 // Which mirrors an unfinished conversion has added, and which ones they replace. A repeated conversion takes
 // the file's mirror count from the others.
 //
-// Mirror::replacement_id counts only while the file's newest mirror has kUnfinishedConversion in that field.
-// Release 0.5.0 never wrote that value, and left the ids of conversions that had ended.
+// Mirror::replacement_id counts only while the file's newest mirror has a marker in that field: a checksum of
+// the set of mirrors. Release 0.5.0 leaves the ids of conversions that have ended, and never writes a marker,
+// so each of its changes of that set ends the conversion.
 
 #include "layout/file_layout.h"
 
 namespace ridge {
 
-// No mirror has this id, so release 0.5.0 ignores it.
-inline constexpr MirrorId kUnfinishedConversion{UINT32_MAX};
-
-inline bool has_unfinished_conversion(const FileLayout& layout) {
-  return layout.mirrors.back().replacement_id == kUnfinishedConversion;
-}
+bool has_unfinished_conversion(const FileLayout& layout);
 
 // Returns null unless an unfinished conversion deletes `mirror` once the result is in sync.
 const Mirror* find_replacement(const FileLayout& layout, const Mirror& mirror);

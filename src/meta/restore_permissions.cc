@@ -8,7 +8,9 @@ namespace {
 // Returns `permissions` with read permission for exactly those classes of users that have one of `access`.
 Permissions convert_access_to_read(Permissions permissions, AccessMask access) {
   const auto convert = [access](uint32_t bits) -> uint32_t { return (bits & access) != 0 ? kReadAccess : 0; };
-  permissions.mode = convert(permissions.mode >> 3) << 3 | convert(permissions.mode);
+  // An empty mask would disable the ACL.
+  const uint32_t nonzero_mask_bit = (permissions.mode & S_IRWXG) != 0 ? S_IWGRP : 0;
+  permissions.mode = convert(permissions.mode >> 3) << 3 | nonzero_mask_bit | convert(permissions.mode);
   for (AclEntry& entry : permissions.acl_entries) entry.access = convert(entry.access);
   return permissions;
 }
@@ -52,7 +54,15 @@ Result<uint32_t> get_mode_for_restored_name(const Caller& caller, const Inode& i
                                             const Permissions& destination_permissions) {
   const bool has_other_name = !inode.directory && !inode.links.empty();
   uint32_t mode = inode.mode;
+  if ((inode.type == FileType::kCharacterDevice || inode.type == FileType::kBlockDevice) &&
+      !is_privileged(caller))
+    return make_error(ErrorCode::kRefused, "only root may restore a device node");
   if (!inode.directory && !check_owner(caller, inode)) {
+    // No shard knows whether a process still uses it.
+    if (inode.type == FileType::kFifo || inode.type == FileType::kSocket) {
+      return make_error(ErrorCode::kRefused, "only root and its owner, uid {}, may restore a FIFO or socket",
+                        inode.user_id);
+    }
     if (has_other_name || inode.change_time > removal.change_time) {
       return make_error(
           ErrorCode::kRefused, "the file {}, so only root and its owner, uid {}, may restore it",

@@ -9,6 +9,7 @@
 #include <bit>
 #include <boost/endian/arithmetic.hpp>
 #include <cstring>
+#include <map>
 #include <span>
 
 #include "protocol/session_messages.h"
@@ -82,6 +83,44 @@ std::string format_entry(const XattrEntry& entry) {
   return fmt::format("{}:{}:{}", tag_name, entry.id == kUndefinedId ? "" : std::to_string(entry.id), access);
 }
 
+// Whether each class of users other than the owner may read, as find_denied_access() decides it.
+struct ReadGrants {
+  std::map<uint32_t, bool> by_user_id;
+  std::map<uint32_t, bool> by_group_id;
+  bool may_others_read = false;
+};
+
+ReadGrants get_read_grants(const Permissions& permissions) {
+  ReadGrants grants{.may_others_read = (permissions.mode & S_IROTH) != 0};
+  const AccessMask mask = get_group_bits(permissions.mode);
+  if (permissions.acl_entries.empty() || mask == 0) {
+    grants.by_group_id[permissions.group_id] = (mask & kReadAccess) != 0;
+    return grants;
+  }
+  for (const AclEntry& entry : permissions.acl_entries) {
+    const bool may_read = (entry.access & mask & kReadAccess) != 0;
+    if (entry.tag == AclTag::kUser)
+      grants.by_user_id.try_emplace(entry.id, may_read);
+    else
+      grants.by_group_id[entry.tag == AclTag::kGroup ? entry.id : permissions.group_id] |= may_read;
+  }
+  return grants;
+}
+
+// True if an id has a grant in `after` and none in `before`, where an absent id counts as `default_grant`.
+bool has_new_grant(const std::map<uint32_t, bool>& before, const std::map<uint32_t, bool>& after,
+                   bool default_grant) {
+  return std::ranges::any_of(after, [&](const auto& entry) {
+    const auto old_entry = before.find(entry.first);
+    return entry.second && !(old_entry == before.end() ? default_grant : old_entry->second);
+  });
+}
+
+bool has_removed_denial(const std::map<uint32_t, bool>& before, const std::map<uint32_t, bool>& after) {
+  return std::ranges::any_of(
+      before, [&](const auto& entry) { return !entry.second && !after.contains(entry.first); });
+}
+
 }  // namespace
 
 AccessMask find_denied_access(const Credentials& user, const Permissions& permissions, AccessMask access) {
@@ -105,13 +144,19 @@ AccessMask find_denied_access(const Credentials& user, const Permissions& permis
 }
 
 bool may_add_readers(const Permissions& before, const Permissions& after) {
-  constexpr uint32_t kReadBits = S_IRGRP | S_IROTH;
-  if ((restrict_mode_to_acl(before.mode, before.acl_entries) & kReadBits) == kReadBits ||
-      (after.mode & kReadBits) == 0)
-    return false;
-  const bool is_acl_ignored = !after.acl_entries.empty() && get_group_bits(after.mode) == 0;
-  return (after.mode & ~before.mode & kReadBits) != 0 || after.group_id != before.group_id ||
-         after.acl_entries != before.acl_entries || (is_acl_ignored && get_group_bits(before.mode) != 0);
+  const ReadGrants old_grants = get_read_grants(before);
+  const ReadGrants new_grants = get_read_grants(after);
+  // A user without an entry may be a member of any groups.
+  const auto is_granted = [](const auto& entry) { return entry.second; };
+  const bool could_all_unnamed_read =
+      old_grants.may_others_read && std::ranges::all_of(old_grants.by_group_id, is_granted);
+  const bool may_any_unnamed_read =
+      new_grants.may_others_read || std::ranges::any_of(new_grants.by_group_id, is_granted);
+  return has_new_grant(old_grants.by_user_id, new_grants.by_user_id, could_all_unnamed_read) ||
+         has_new_grant(old_grants.by_group_id, new_grants.by_group_id, could_all_unnamed_read) ||
+         (may_any_unnamed_read && has_removed_denial(old_grants.by_user_id, new_grants.by_user_id)) ||
+         (new_grants.may_others_read && (!old_grants.may_others_read ||
+                                         has_removed_denial(old_grants.by_group_id, new_grants.by_group_id)));
 }
 
 uint32_t restrict_mode_to_acl(uint32_t mode, const AclEntries& entries) {

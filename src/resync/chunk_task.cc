@@ -276,14 +276,19 @@ Task<Result<ByteChain>> ChunkTask::rebuild_unit(const Layer& layer, size_t unit_
     if (Result<Bytes> unit = co_await reader_.rebuild_from_stripe(layer, unit_index))
       co_return ByteChain(std::move(*unit));
   }
-  RIDGE_CO_ASSIGN(ByteChain data, co_await reader_.read_ranges(
-                                      isolate_layer(chunk_, layer),
-                                      is_parity ? layer.ranges : get_unit_offsets(layer, unit_index)));
+  const BlobRef& blob = get_unit(layer, unit_index);
+  Result<ByteChain> contents = co_await reader_.read_ranges(
+      isolate_layer(chunk_, layer), is_parity ? layer.ranges : get_unit_offsets(layer, unit_index));
+  if (!contents && is_parity && !request_.plan.destination && is_blob_available(blob, *map_)) {
+    // The stripe has too few readable units, so a drain can only copy this one.
+    if (Result<Bytes> unit = co_await reader_.read_whole_unit(layer, unit_index))
+      co_return ByteChain(std::move(*unit));
+  }
+  RIDGE_CO_ASSIGN(ByteChain data, std::move(contents));
   if (is_parity) {
     Layer encoded_layer = layer;
     data = std::move(encode_layer({}, encoded_layer, data)[unit_index].data);
   }
-  const BlobRef& blob = get_unit(layer, unit_index);
   if (compute_checksum(data) == blob.checksum) co_return data;
   co_return make_error(ErrorCode::kCorrupt,
                        "the rebuilt bytes of blob {} do not match its write-time checksum", blob.blob_id);

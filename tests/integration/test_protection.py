@@ -117,6 +117,19 @@ def test_maintenance_rebuilds_files_of_a_full_pool(start_pools, tmp_path):
     wait_until(lambda: has_redundancy(cluster, "/"), "all files have redundancy", timeout_s=120, interval_s=1)
 
 
+def test_drain_moves_the_parity_of_a_lost_stripe(start_cluster):
+    cluster = start_cluster(storage_count=7, has_trash=True)
+    cluster.run("policy", "set", "ridge:/", "--ec", "3+1")
+    cluster.write_file("/a", make_bytes(900_000, "stripe"))
+    cluster.wait_for_resync()
+    data_names, [parity_name] = (mirror["servers"] for mirror in cluster.get_layout("/a")["mirrors"])
+    cluster.run_local("wipe", *data_names[:2])
+    cluster.run("server", "fail", *data_names[:2])
+    cluster.run("rm", "ridge:/a")
+    cluster.run("server", "remove", parity_name, "--timeout", "1m")
+    cluster.wait_for_resync()
+
+
 def test_maintenance_rewrites_a_striped_mirror(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=5, has_trash=True)
     write_tree(cluster, tmp_path / "tree", "--ec", "4+1")

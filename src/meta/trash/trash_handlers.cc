@@ -238,6 +238,20 @@ Result<Inode> load_restorable_inode(Shard& shard, Transaction& transaction, cons
   return inode;
 }
 
+// A process that keeps a removed file open expects that nobody can open it to read the later writes.
+Status check_file_closed(Namespace& services, const Caller& caller, const Inode& inode,
+                         WallTime deletion_time) {
+  if (inode.type != FileType::kRegular || inode.is_trashed || check_owner(caller, inode) ||
+      !services.lifetime.may_be_open(inode.id))
+    return {};
+  // Closes are reported with keep-alives, so the client retries if the removal is recent.
+  const bool is_recent = std::chrono::abs(get_runtime().get_wall_time() - deletion_time) <
+                         services.shard.get_options().session_timeout / 3;
+  return make_error(is_recent ? ErrorCode::kBusy : ErrorCode::kRefused,
+                    "the file may still be open, so only root and its owner, uid {}, may restore it",
+                    inode.user_id);
+}
+
 void copy_xattrs(Transaction& transaction, InodeId source_id, InodeId destination_id) {
   std::vector<std::pair<std::string, std::string>> attributes;
   scan_prefix(transaction, make_key(KeyPrefix::kXattr, source_id),
@@ -260,6 +274,7 @@ Task<Result<RestoreTrashRequest::Reply>> handle_restore(Namespace& services, con
       RIDGE_ASSIGN(Inode inode, load_restorable_inode(services.shard, context.transaction, record, link));
       RIDGE_ASSIGN(inode.mode, get_mode_for_restored_name(context.caller, inode, get_removal(record),
                                                           restored.destination_permissions));
+      RIDGE_TRY(check_file_closed(services, context.caller, inode, record.id.deletion_time));
       if (request.is_dry_run) return dry_run_abort;
       services.lifetime.get_trash().erase_entry(context.transaction, record, inode);
       apply_link_change(services, context, inode, {.inode_id = inode.id, .added_link = link});

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "layout/health.h"
+#include "layout/replacements.h"
 #include "unit/layout/fake_file.h"
 
 namespace ridge {
@@ -32,6 +33,24 @@ TEST_F(Editor, ReportsFaultToleranceOfEachLayout) {
   EXPECT_EQ(make_file({.data_mirror_count = 2, .geometry = {3, 2}}).get_fault_tolerance(), 5);
   // Both stripes span the same ten domains, so any three failures can hit both copies of a unit.
   EXPECT_EQ(make_file({.data_mirror_count = 2, .geometry = {8, 2}}).get_fault_tolerance(), 2);
+}
+
+// Release 0.5.0 changes the mirrors without update_replacements().
+TEST_F(Editor, MirrorChangeByAnOlderReleaseEndsAConversion) {
+  FakeFile file = make_file({.data_mirror_count = 2});
+  const std::vector<MirrorId> replaced_ids{MirrorId{1}, MirrorId{2}};
+  ASSERT_TRUE(file.edit().add_data_mirrors(2, {}, kDefaultPool, replaced_ids));
+  file.resync();
+  ASSERT_TRUE(has_unfinished_conversion(file.layout));
+  for (size_t index = 0; index < file.layout.mirrors.size(); ++index) {
+    FileLayout layout = file.layout;
+    layout.mirrors[index].is_nosync = true;
+    EXPECT_FALSE(has_unfinished_conversion(layout)) << index;
+    layout.mirrors.erase(layout.mirrors.begin() + static_cast<ptrdiff_t>(index));
+    EXPECT_FALSE(has_unfinished_conversion(layout)) << index;
+  }
+  remove_mirror(file.layout, MirrorId{1});
+  EXPECT_TRUE(has_unfinished_conversion(file.layout));
 }
 
 TEST_F(Editor, SnapshotIncludesAPendingHolePunch) {

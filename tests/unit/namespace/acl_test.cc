@@ -33,6 +33,34 @@ TEST(AclRules, EachWayToGainReadPermissionCounts) {
   EXPECT_FALSE(may_add_readers({0644}, {0644, 0, 0, kAnalystEntries}));
 }
 
+TEST(AclRules, AddsReadersExactlyIfSomeUserGainsReadPermission) {
+  std::vector<Permissions> all_permissions;
+  for (const uint32_t mode : {0600U, 0604U, 0620U, 0624U, 0640U, 0644U}) {
+    for (const uint32_t group_id : {1U, 2U}) {
+      all_permissions.push_back({mode, 0, group_id});
+      // Each named entry denies, grants or is absent.
+      for (uint32_t index = 0; index < 2 * 3 * 3; ++index) {
+        AclEntries entries;
+        if (index % 3 < 2) entries.push_back({AclTag::kUser, 1, index % 3 * kReadAccess});
+        entries.push_back({AclTag::kOwningGroup, 0, index / 9 * kReadAccess});
+        if (index / 3 % 3 < 2) entries.push_back({AclTag::kGroup, 2, index / 3 % 3 * kReadAccess});
+        all_permissions.push_back({mode, 0, group_id, entries});
+      }
+    }
+  }
+  const std::vector<Credentials> users = {{1, 1}, {1, 2}, {1, 3}, {1, 1, {2}},
+                                          {2, 1}, {2, 2}, {2, 3}, {2, 1, {2}}};
+  for (const Permissions& before : all_permissions) {
+    for (const Permissions& after : all_permissions) {
+      const bool expected = std::ranges::any_of(users, [&](const Credentials& user) {
+        return find_denied_access(user, before, kReadAccess) > find_denied_access(user, after, kReadAccess);
+      });
+      ASSERT_EQ(may_add_readers(before, after), expected)
+          << format_acls(before) << " to " << format_acls(after);
+    }
+  }
+}
+
 SIMULATION_TEST_F(Acls, OnlyTheOwnerSetsAValidAcl) {
   CO_ASSERT_OK(co_await start());
   const InodeId file_id = co_await create_file(kRootInode, "file", 0666, kAclOwner);

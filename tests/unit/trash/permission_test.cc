@@ -84,6 +84,38 @@ SIMULATION_TEST_F(TrashPermissions, OnlyTheOwnerRestoresAFileThatHasAnotherNameO
   EXPECT_OK(co_await apply_action(TrashAction::kRestore, kFileOwner));
 }
 
+SIMULATION_TEST_F(TrashPermissions, OnlyTheOwnerRestoresAnOpenFile) {
+  CO_ASSERT_OK(co_await create_file(0777, 0644));
+  CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file({}, file_id, O_RDWR));
+  CO_ASSERT_OK(co_await remove_file());
+  EXPECT_ERROR(co_await apply_action(TrashAction::kRestore, kDirectoryOwner), ErrorCode::kRefused);
+  CO_ASSERT_OK(co_await apply_action(TrashAction::kRestore, kFileOwner));
+  // The shard learns of this close only after the restore has begun.
+  CO_ASSERT_OK(co_await remove_file());
+  CO_ASSERT_OK(co_await file.close());
+  EXPECT_OK(co_await apply_action(TrashAction::kRestore, kDirectoryOwner));
+}
+
+SIMULATION_TEST_F(TrashPermissions, OnlyRootRestoresDevicesAndOnlyTheOwnerFifosAndSockets) {
+  CO_ASSERT_OK(co_await create_file(0777, 0644));
+  for (const FileType type :
+       {FileType::kCharacterDevice, FileType::kBlockDevice, FileType::kFifo, FileType::kSocket}) {
+    link.name = std::to_string(static_cast<int>(type));
+    const std::string path = "/shared/" + link.name;
+    CreateRequest request{.directory_id = link.directory_id, .name = link.name, .type = type};
+    CO_ASSERT_ASSIGN(const InodeReply node, co_await client->get_namespace().create(std::move(request)));
+    CO_ASSERT_OK(co_await set_owner(node.attributes.inode_id, kFileOwner, 0666));
+    CO_ASSERT_OK(co_await remove_file());
+    EXPECT_ERROR(co_await apply_action(TrashAction::kRestore, kDirectoryOwner, path), ErrorCode::kRefused);
+    if (type == FileType::kFifo || type == FileType::kSocket) {
+      EXPECT_OK(co_await apply_action(TrashAction::kRestore, kFileOwner, path));
+    } else {
+      EXPECT_ERROR(co_await apply_action(TrashAction::kRestore, kFileOwner, path), ErrorCode::kRefused);
+      EXPECT_OK(co_await apply_action(TrashAction::kRestore, {}, path));
+    }
+  }
+}
+
 SIMULATION_TEST_F(TrashPermissions, EntryThatItsDirectoryKeptPrivateStaysPrivate) {
   CO_ASSERT_OK(co_await create_file(0700, 0644));
   NamespaceClient& names = client->get_namespace();
