@@ -86,13 +86,14 @@ SIMULATION_TEST_F(TrashPermissions, OnlyTheOwnerRestoresAFileThatHasAnotherNameO
 
 SIMULATION_TEST_F(TrashPermissions, OnlyTheOwnerRestoresAnOpenFile) {
   CO_ASSERT_OK(co_await create_file(0777, 0644));
-  CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file({}, file_id, O_RDWR));
-  CO_ASSERT_OK(co_await remove_file());
-  EXPECT_ERROR(co_await apply_action(TrashAction::kRestore, kDirectoryOwner), ErrorCode::kRefused);
-  CO_ASSERT_OK(co_await apply_action(TrashAction::kRestore, kFileOwner));
-  // The shard learns of this close only after the restore has begun.
-  CO_ASSERT_OK(co_await remove_file());
-  CO_ASSERT_OK(co_await file.close());
+  {
+    CO_ASSERT_ASSIGN(const OpenFile file, co_await client->open_file({}, file_id, O_RDWR));
+    CO_ASSERT_OK(co_await remove_file());
+    EXPECT_ERROR(co_await apply_action(TrashAction::kRestore, kDirectoryOwner), ErrorCode::kRefused);
+    CO_ASSERT_OK(co_await apply_action(TrashAction::kRestore, kFileOwner));
+    CO_ASSERT_OK(co_await remove_file());
+  }
+  // The shard learns of the close only after this restore has begun.
   EXPECT_OK(co_await apply_action(TrashAction::kRestore, kDirectoryOwner));
 }
 
