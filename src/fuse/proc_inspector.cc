@@ -83,6 +83,15 @@ PendingSignals ProcInspector::read_pending_signals(pid_t thread_id) {
           .has_handler = (pending_mask & caught_mask) != 0};
 }
 
+// exit_files() detaches the table from the thread before it closes the descriptors.
+bool ProcInspector::has_descriptor_table(pid_t thread_id) {
+  std::istringstream status = read_thread_status(thread_id);
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("FDSize:")) return line != "FDSize:\t0";
+  }
+  return false;
+}
+
 Task<std::string> ProcInspector::read_job_id(pid_t thread_id) {
   const Semaphore::Permit permit = co_await environment_reads_.acquire();
   const std::vector<std::string> job_ids =

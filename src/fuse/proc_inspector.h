@@ -51,6 +51,7 @@ class ProcInspector final : public CallerInspector {
 
   std::vector<uint32_t> read_supplementary_groups(pid_t thread_id) override;
   PendingSignals read_pending_signals(pid_t thread_id) override;
+  bool has_descriptor_table(pid_t thread_id) override;
   Task<std::string> read_job_id(pid_t thread_id) override;
   bool has_thread_ended(pid_t thread_id) override;
 

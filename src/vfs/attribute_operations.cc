@@ -239,6 +239,7 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
 
 Task<Result<Attributes>> change_attributes(Request& request, InodeId inode_id,
                                            const AttributeChange& change) {
+  const auto commit = request.get_context().attribute_commits.add_request(to_integer(inode_id));
   if (change.size == 0 && !change.is_open_for_writing) {
     RIDGE_CO_ASSIGN(const std::optional<Attributes> truncated,
                     co_await truncate_opened_file(request, inode_id));
@@ -252,6 +253,17 @@ Task<Result<Attributes>> change_attributes(Request& request, InodeId inode_id,
   co_return request.get_context().special_inodes.change_unlinked_inode(inode_id, change);
 }
 
+// Request::begin_file_change() for a truncation. The kernel holds back the file's write-back until the reply,
+// and an earlier change can need that to update the pages. So only its commit is awaited without a timeout.
+Task<> begin_truncation(Request& request, InodeId inode_id) {
+  constexpr Duration kPageUpdateTimeout = 3s;
+  TaskGroup earlier_changes;
+  earlier_changes.spawn(request.begin_file_change(inode_id));
+  if (earlier_changes.size() == 0) co_return;
+  co_await request.get_context().attribute_commits.wait_for_requests(to_integer(inode_id));
+  co_await with_timeout(kPageUpdateTimeout, earlier_changes.join());
+}
+
 Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange change) {
   MountContext& context = request.get_context();
   // A later write-back of earlier stores would replace the time and clear the set-id bits, and new readers
@@ -259,7 +271,7 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
   if ((change.modification_time || change.mode || change.group_id) && !change.size)
     co_await context.page_cache.write_back_pages(inode_id);
   const auto tracking = context.page_cache.track_locked_request(inode_id);
-  co_await request.begin_file_change(inode_id);
+  co_await (change.size ? begin_truncation(request, inode_id) : request.begin_file_change(inode_id));
   RIDGE_CO_TRY(request.check_not_abandoned());
   ForcedSizeTracker::Scope scope(context.page_cache.get_forced_sizes(), inode_id);
   const OwnerWatcher::Setattr setattr{request.get_node_id(), request.get_thread_id(),

@@ -147,6 +147,8 @@ class CallerInspector {
   // Without CAP_FSETID, even root's writes clear the set-id bits.
   virtual bool lacks_set_id_capability(pid_t thread_id) = 0;
   virtual PendingSignals read_pending_signals(pid_t thread_id) = 0;
+  // False if the thread closes its descriptors because it exits.
+  virtual bool has_descriptor_table(pid_t thread_id) = 0;
   // Returns kJobVariable of the process's environment.
   virtual Task<std::string> read_job_id(pid_t thread_id) = 0;
 

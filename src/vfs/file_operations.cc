@@ -483,9 +483,11 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
   }
   if ((mode & FALLOC_FL_KEEP_SIZE) != 0) co_return {};
   RIDGE_CO_TRY(request.check_not_abandoned());
+  auto commit = request.get_context().attribute_commits.add_request(to_integer(handle->leased_inode_id));
   RIDGE_CO_TRY(co_await request.get_client().set_attributes(
       credentials, handle->file.get_inode_id(),
       {.size = range.end, .is_open_for_writing = true, .is_extension_only = true}));
+  commit.reset();
   // Without the caller's lock of the inode, a later truncation could precede the new size.
   if (!request.ignore_interrupts()) co_return {};
   co_await request.get_context().page_cache.prepare_fallocate_reply(handle->leased_inode_id, range.end);

@@ -125,6 +125,8 @@ class CloseAnnouncement {
 // Linux interrupts no asynchronous write, and ends a process without waiting for those of io_uring.
 Task<> wait_for_owner_writes(MountContext& context, uint64_t owner_id) {
   const RequestSet::Membership change = context.unfinished_changes.add_request();
+  const RequestSet::Membership writer = context.exiting_writers.add_request(owner_id);
+  context.monitored_cache.notify_waiters();
   co_await context.running_writes.wait_for_requests(owner_id);
 }
 
@@ -228,7 +230,8 @@ Task<Status> close_descriptor(Request& request, FileHandle& handle, uint64_t han
   const auto has_posix_lock = [&] {
     return context.locks.get_held_mode(inode_id, lock) != LockMode::kUnlocked;
   };
-  if (context.running_writes.has_request(owner_id))
+  if (context.running_writes.has_request(owner_id) &&
+      !context.inspector.has_descriptor_table(request.get_thread_id()))
     context.background_tasks.spawn(wait_for_owner_writes(context, owner_id));
   CloseAnnouncement announcement(request, inode_id);
   TaskGroup early_announcement;

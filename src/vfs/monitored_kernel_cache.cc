@@ -16,10 +16,10 @@ Task<> report_completion(Task<> wait, Condition& state_changed) {
 
 }  // namespace
 
-Task<> MonitoredKernelCache::wait_unless_stalled(Task<> wait) {
+Task<> MonitoredKernelCache::wait_unless_stalled(Task<> wait, std::function<bool()> is_urgent) {
   TaskGroup group;
   group.spawn(report_completion(std::move(wait), state_changed_));
-  while (group.size() > 0 && stalled_call_count_ == 0) co_await state_changed_.wait();
+  while (group.size() > 0 && stalled_call_count_ == 0 && !is_urgent()) co_await state_changed_.wait();
 }
 
 // It runs until its call ends.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "runtime/task_group.h"
 #include "vfs/kernel_cache.h"
 
@@ -11,8 +13,10 @@ class MonitoredKernelCache final : public KernelCache {
  public:
   explicit MonitoredKernelCache(KernelCache& cache) : cache_(cache) {}
 
-  // Returns when `wait` has ended or a call has stalled.
-  Task<> wait_unless_stalled(Task<> wait);
+  // Returns when `wait` has ended, a call has stalled, or `is_urgent` returns true.
+  Task<> wait_unless_stalled(Task<> wait, std::function<bool()> is_urgent);
+  // Call it when the result of an `is_urgent` may have changed.
+  void notify_waiters() { state_changed_.notify_all(); }
 
   Task<Result<CachedAttributes>> access_path(HelperPool pool, const std::string& path, PathAccess access,
                                              SharedThreadId thread_id) override;

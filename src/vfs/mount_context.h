@@ -168,6 +168,8 @@ struct MountContext {
   RequestSet abandoned_file_changes;  // Those of them that change a file, by inode.
   RequestSet unfinished_changes;      // The changes of callers that may have ended. Unlocks wait for them.
   RequestSet running_writes;          // By lock owner.
+  RequestSet exiting_writers;         // The lock owners whose writes are in `unfinished_changes`.
+  RequestSet attribute_commits;       // The calls to a shard that can change a file's size, by inode.
   // The files whose locks a close is releasing.
   absl::btree_multiset<InodeId> unlocking_inode_ids;
   size_t lost_lock_release_count = 0;  // Those of them with FileHandle::may_have_lost_lock.

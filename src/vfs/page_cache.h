@@ -97,10 +97,13 @@ class PageCache final : private ExternalCache {
   Task<> write_back_pages(InodeId inode_id);
   Task<> write_back_all_pages();
   // The kernel holds back the write-back of a file during its truncation, which must last until the result is
-  // destroyed.
+  // destroyed. The handler of a killed caller can end during the next truncation.
   [[nodiscard]] auto track_truncation(InodeId inode_id) {
-    inodes_.find_or_add(inode_id).truncation_time = get_time();
-    return absl::Cleanup([this, inode_id] { inodes_.find_or_add(inode_id).truncation_time.reset(); });
+    const TimePoint start_time = inodes_.find_or_add(inode_id).truncation_time.emplace(get_time());
+    return absl::Cleanup([this, inode_id, start_time] {
+      std::optional<TimePoint>& latest_time = inodes_.find_or_add(inode_id).truncation_time;
+      if (latest_time == start_time) latest_time.reset();
+    });
   }
 
   // These run `change`, a write or a hole punch of `range`, which bypasses the pages. A page that was read

@@ -46,8 +46,9 @@ Request::Request(MountContext& context, const KernelRequest& request)
       user_id_(request.user_id),
       group_id_(request.group_id),
       umask_(request.umask),
+      writer_id_(request.writer_id),
       load_caller_(context_.load_recorder.identify_caller(thread_id_, user_id_)) {
-  if (request.writer_id != 0) running_write_ = context_.running_writes.add_request(request.writer_id);
+  if (writer_id_ != 0) running_write_ = context_.running_writes.add_request(writer_id_);
   resolve_node_move();
   context_.kernel_leases.get_names().record_request(thread_id_);
   context_.link_counts.record_request(thread_id_);
@@ -255,7 +256,9 @@ Task<> Request::wait_for_admission(LimitClass limit_class) {
     // The kernel repeats a call only once after ESTALE, and the state for that repetition expires.
     if (payment && !is_retry() && !context_.refresher.is_refresh_thread(thread_id_)) {
       is_direct_read_ = limit_class == LimitClass::kTransfer;  // It may be one.
-      co_await context_.monitored_cache.wait_unless_stalled(std::move(*payment));
+      // The unlocks of all users wait for the writes of an exiting process.
+      co_await context_.monitored_cache.wait_unless_stalled(
+          std::move(*payment), [this] { return context_.exiting_writers.has_request(writer_id_); });
       is_direct_read_ = false;
     }
   }

@@ -150,6 +150,7 @@ class Request final : private InterruptHandler {
   const uint32_t user_id_;
   const uint32_t group_id_;
   const uint32_t umask_;
+  const uint64_t writer_id_;
   std::shared_ptr<LoadRecorder::Caller> load_caller_;  // Null if the request does not count as load.
   std::vector<PathStep> assumed_path_;
   std::optional<std::pair<Link, Credentials>> leased_lookup_;

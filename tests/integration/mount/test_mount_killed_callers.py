@@ -10,7 +10,8 @@ from harness import COMMAND_TIMEOUT_S
 from kernel_reads import RING_SIZE, is_io_uring_available
 from lock_support import SCRIPT_PREFIX, take_lock
 from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range, mount_in_foreground,
-                           open_descriptor, pause_processes, requires_root, start_python)
+                           open_descriptor, pause_processes, requires_root, start_python,
+                           wait_for_blocked_request)
 
 PAGE_SIZE = mmap.PAGESIZE
 IORING_OP_WRITE = 23
@@ -92,6 +93,50 @@ def test_killed_truncation_leaves_no_old_pages(cluster):
         assert mapping[:] == os.pread(descriptor, 2 * PAGE_SIZE, 0)
 
 
+@pytest.mark.parametrize("call_source", [
+    pytest.param("os.ftruncate(descriptor, 1000)", id="truncation"),
+    pytest.param(f"os.pwritev(descriptor, [b'y' * 9], {2 * PAGE_SIZE - 1}, os.RWF_DSYNC)", id="write")])
+def test_truncation_with_a_dirty_page_follows_a_killed_change(cluster, call_source):
+    path = cluster.mount() / "file"
+    source = f"mapping[0] = 0; os.ftruncate(descriptor, {PAGE_SIZE + 7}); mapping.flush(0, {PAGE_SIZE})"
+    with start_python(CALLER_SCRIPT, path, f"{MAP}; mapping[:]", source) as truncator:
+        assert truncator.stdout.readline() == "ready\n"
+        with kill_during_call(cluster, "meta", path, "", call_source):
+            print(file=truncator.stdin, flush=True)
+            assert truncator.stdout.readline() == "calling\n"
+            wait_for_blocked_request(truncator)
+        assert truncator.wait(COMMAND_TIMEOUT_S) == 0
+    assert cluster.read_file("/file")[:2] == b"\0x"
+    assert path.stat().st_size == PAGE_SIZE + 7
+
+
+USER_ID = 2001
+# With a cap of one byte per second, the next write waits for over two hours.
+EXCEED_CAP = f"os.setuid({USER_ID}); os.pwrite(descriptor, b'x' * {2 * PAGE_SIZE}, 0)"
+WRITE_AND_CLOSE = """
+import threading, time
+threading.Thread(target=os.pwrite, args=(descriptor, b"y", 0)).start()
+time.sleep(0.5)
+os.close(other_descriptor)
+print("closed")
+"""
+
+
+@requires_root
+def test_capped_write_does_not_delay_the_unlock_of_another_user(cluster):
+    cluster.run("limit", "set", "--user", USER_ID, "--bandwidth", 1)
+    cluster.write_file("/lock", b"")
+    root = cluster.mount()
+    source = f"other_descriptor = os.open({str(root / 'lock')!r}, os.O_RDONLY); {EXCEED_CAP}"
+    with start_python(CALLER_SCRIPT, root / "file", source, WRITE_AND_CLOSE) as writer:
+        print(file=writer.stdin, flush=True)
+        assert [writer.stdout.readline() for _ in range(3)] == ["ready\n", "calling\n", "closed\n"]
+        with start_python(CALLER_SCRIPT, root / "lock", "take_lock(descriptor, 'posix')",
+                          "os.close(descriptor)") as holder:
+            holder.communicate("\n", COMMAND_TIMEOUT_S)
+            assert holder.returncode == 0
+
+
 WRITE_COUNT = 64
 # The mount runs these writes one at a time, and saves each.
 SUBMIT_WRITES = f"""
@@ -108,10 +153,15 @@ input()
 
 
 @pytest.mark.skipif(not is_io_uring_available(), reason="io_uring is disabled")
-@pytest.mark.parametrize("kind", ["flock", "posix"])
-def test_asynchronous_writes_of_a_killed_holder_precede_its_unlock(cluster, kind):
+@pytest.mark.parametrize("kind, is_capped", [("flock", False), ("posix", False),
+                                             pytest.param("flock", True, marks=requires_root)])
+def test_asynchronous_writes_of_a_killed_holder_precede_its_unlock(cluster, kind, is_capped):
+    if is_capped:
+        cluster.run("limit", "set", "--user", USER_ID, "--bandwidth", 1)
     first, second = cluster.mount(), cluster.mount()
     source = f"take_lock(descriptor, '{kind}'); output = os.open(sys.argv[1], os.O_WRONLY | os.O_DSYNC)"
+    if is_capped:
+        source += f"; {EXCEED_CAP}"
     with open_descriptor(second / "file", os.O_RDWR) as descriptor:
         with kill_during_call(cluster, "storage", first / "file", source, SUBMIT_WRITES):
             pass

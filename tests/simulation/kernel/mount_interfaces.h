@@ -81,6 +81,7 @@ class SimulatedInspector final : public CallerInspector {
   PendingSignals read_pending_signals(pid_t thread_id) override {
     return {.is_fatal = kernel_.connection.is_killed(thread_id)};
   }
+  bool has_descriptor_table(pid_t thread_id) override { return !kernel_.connection.is_killed(thread_id); }
   Task<std::string> read_job_id(pid_t /*thread_id*/) override { co_return ""; }
 
   bool has_thread_ended(pid_t thread_id) override { return !kernel_.threads.contains(thread_id); }
