@@ -10,6 +10,6 @@ A drop has a timeout during a truncation, but the end of the killed truncation's
 **Fix.** A truncation waits without a timeout only for the earlier calls to the shard, which need no write-back. It waits for the rest of the killed handlers for at most 3 s.
 A handler clears only its own start time.
 
-**Test.** `test_truncation_with_a_dirty_page_follows_a_killed_change`.
+**Test.** `test_truncation_with_a_dirty_page_follows_a_killed_truncation`.
 
 **Cost.** Such a truncation takes 3 s, and the blocked drop ends just after its reply.

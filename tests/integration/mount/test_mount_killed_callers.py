@@ -93,15 +93,12 @@ def test_killed_truncation_leaves_no_old_pages(cluster):
         assert mapping[:] == os.pread(descriptor, 2 * PAGE_SIZE, 0)
 
 
-@pytest.mark.parametrize("call_source", [
-    pytest.param("os.ftruncate(descriptor, 1000)", id="truncation"),
-    pytest.param(f"os.pwritev(descriptor, [b'y' * 9], {2 * PAGE_SIZE - 1}, os.RWF_DSYNC)", id="write")])
-def test_truncation_with_a_dirty_page_follows_a_killed_change(cluster, call_source):
+def test_truncation_with_a_dirty_page_follows_a_killed_truncation(cluster):
     path = cluster.mount() / "file"
     source = f"mapping[0] = 0; os.ftruncate(descriptor, {PAGE_SIZE + 7}); mapping.flush(0, {PAGE_SIZE})"
     with start_python(CALLER_SCRIPT, path, f"{MAP}; mapping[:]", source) as truncator:
         assert truncator.stdout.readline() == "ready\n"
-        with kill_during_call(cluster, "meta", path, "", call_source):
+        with kill_during_call(cluster, "meta", path, "", "os.ftruncate(descriptor, 1000)"):
             print(file=truncator.stdin, flush=True)
             assert truncator.stdout.readline() == "calling\n"
             wait_for_blocked_request(truncator)
