@@ -133,14 +133,11 @@ std::optional<Attributes> make_placeholder_attributes(MountContext& context, Ino
 
 Task<Result<std::optional<Attributes>>> find_walked_attributes(Request& request, InodeId inode_id) {
   MountContext& context = request.get_context();
-  if (request.has_replied() || context.refresher.is_refresh_thread(request.get_thread_id()))
-    co_return std::optional<Attributes>();
+  if (context.refresher.is_refresh_thread(request.get_thread_id())) co_return std::optional<Attributes>();
   const Attributes* recorded = context.directory_nodes.find_attributes(request.get_node_id());
   if (recorded != nullptr && context.directory_refresher.is_helper_thread(request.get_thread_id()))
     co_return std::optional(*recorded);
-  const auto read_credentials = [&request] {
-    return request.has_replied() ? std::nullopt : std::optional(request.get_user_credentials());
-  };
+  const auto read_credentials = [&request] { return request.get_user_credentials(); };
   co_return co_await context.walks.handle_getattr({request.get_thread_id(), request.get_node_id()}, inode_id,
                                                   read_credentials);
 }
@@ -381,8 +378,7 @@ Task<Status> handle_get_acl(Request& request, InodeId inode_id, std::string name
     RIDGE_CO_ASSIGN(const Attributes attributes, co_await fetch_saved_attributes(request, inode_id));
     context.directory_nodes.record_attributes(request.get_node_id(), attributes,
                                               request.get_directory_record_count());
-    if (!request.has_replied())
-      RIDGE_CO_TRY(co_await context.walks.check_fetched_acl(request.get_thread_id(), attributes));
+    RIDGE_CO_TRY(co_await context.walks.check_fetched_acl(request.get_thread_id(), attributes));
     // The kernel caches the ACL for the checks of other threads too.
     co_await context.walks.wait_for_checks(request.get_node_id());
     acl = find_acl(get_permissions(attributes), name);

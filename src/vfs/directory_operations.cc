@@ -93,9 +93,7 @@ Task<Status> handle_opendir(Request& request, InodeId inode_id, FileInfo file) {
   Credentials credentials = request.get_credentials();
   Result<InodeReply> reply;
   uint64_t change_count = context.owners.get_change_count();
-  if (auto attributes = request.has_replied()
-                            ? std::nullopt
-                            : context.walks.take_opened_directory({request.get_thread_id(), node_id})) {
+  if (auto attributes = context.walks.take_opened_directory({request.get_thread_id(), node_id})) {
     reply = InodeReply{.attributes = std::move(*attributes)};
     change_count = context.owners.get_lookup_change_count(request.get_thread_id());
   } else {

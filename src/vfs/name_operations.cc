@@ -64,7 +64,7 @@ void reply_with_placeholder(Request& request, InodeId file_id) {
 // reported as ENOMEM. Returns false if it has not replied.
 bool reply_before_failure(Request& request, std::string_view name, Error error, bool is_path_refused) {
   const bool is_denied = error.code == ErrorCode::kPermissionDenied;
-  if (request.has_replied() || (!is_denied && !is_shard_outage(error.code))) return false;
+  if (!is_denied && !is_shard_outage(error.code)) return false;
   // The path may lead to another directory than the one that denies the caller.
   if (is_denied && is_path_refused) error.code = ErrorCode::kStalePath;
   const std::optional<Attributes> entry = request.get_context().walks.defer_failure(
@@ -128,7 +128,7 @@ Task<bool> reply_with_moved_directory(Request& request, const Attributes& attrib
   // A delayed reply for the earlier name would give the moved entry a timeout.
   co_await request.get_context().kernel_leases.get_names().wait_for_all_names();
   const std::optional<NodeId> node_id = find_node();
-  if (!node_id || request.has_replied()) co_return false;
+  if (!node_id) co_return false;
   move.node_id = *node_id;
   nodes.begin_move(*node_id, move.destination);
   request.get_context().node_moves.insert(request.get_thread_id(), std::move(move));
@@ -205,8 +205,7 @@ Task<Result<InodeReply>> resolve_refused_path(const Request& request, const Link
   if (entry.has_error_code(ErrorCode::kNotFound)) co_return refusal;
   if (!entry || is_reachable) co_return entry;
   // The kernel may only have evicted the directory since the getattr of its parent.
-  if (!request.has_replied() &&
-      request.get_context().walks.is_request_certain(request.get_thread_id(), entry->attributes.type))
+  if (request.get_context().walks.is_request_certain(request.get_thread_id(), entry->attributes.type))
     co_return refusal;
   co_return Error{ErrorCode::kInterrupted, "another client has changed the path during the lookup"};
 }
@@ -217,14 +216,12 @@ Task<Result<InodeReply>> finish_lookup(Request& request, const Link& link, Resul
   MountContext& context = request.get_context();
   const WalkTracker::Thread thread{request.get_thread_id(), request.get_node_id()};
   const bool may_have_entry = context.directory_nodes.may_have_entry({thread.node_id, link.name});
-  if (may_have_entry && reply.has_error_code(ErrorCode::kPermissionDenied) && !request.has_replied()) {
+  if (may_have_entry && reply.has_error_code(ErrorCode::kPermissionDenied)) {
     // The permission was revoked after the kernel's check in the same call.
     reply = co_await look_up_prechecked(request, link);
   }
-  if (reply.has_error_code(ErrorCode::kStalePath) && !request.has_replied() &&
-      context.walks.has_missed_validation(thread.id))
+  if (reply.has_error_code(ErrorCode::kStalePath) && context.walks.has_missed_validation(thread.id))
     reply = co_await resolve_refused_path(request, link, reply.error());
-  if (request.has_replied()) co_return reply;
   context.walks.finish_lookup(thread, link.name, reply);
   if (!may_have_entry || !reply.has_error_code(ErrorCode::kStalePath)) co_return reply;
   Result<InodeReply> entry = co_await look_up_prechecked(request, link);
@@ -239,8 +236,7 @@ Task<Result<InodeReply>> finish_lookup(Request& request, const Link& link, Resul
   }
   // ESTALE is allowed only if the name is known to be absent or to have no entry in the kernel.
   if (!entry && !entry.has_error_code(ErrorCode::kNotFound)) co_return entry;
-  if (!entry || request.has_replied() || !context.walks.defer_refusal(thread, link.name, entry->attributes))
-    co_return reply;
+  if (!entry || !context.walks.defer_refusal(thread, link.name, entry->attributes)) co_return reply;
   co_return entry;
 }
 
@@ -301,7 +297,7 @@ Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry,
     retry.directory_node_id = add_directory_reference(request, link.name, reply->attributes.inode_id);
     retry.has_fetched_directory = false;
   }
-  if (!request.has_replied()) context.retries.insert(request.get_thread_id(), retry);
+  context.retries.insert(request.get_thread_id(), retry);
   RIDGE_CO_TRY(status);
   if (!is_directory) co_return co_await reply_with_entry(request, link, std::move(reply));
   co_await reply_with_directory(request, reply->attributes, retry.directory_node_id);
@@ -366,17 +362,12 @@ Task<Status> handle_lookup(Request& request, Link link, LeasedNames leased_names
   const RenameCycleDetector::Lookup lookup = context.rename_cycles.begin_lookup(
       request.get_thread_id(), {request.get_node_id(), link.name}, leased_names);
   RIDGE_CO_TRY(co_await context.rename_cycles.check_source(lookup));
-  if (request.has_replied()) co_return {};
   context.thread_lookups.record_lookup(request.get_thread_id(), {request.get_node_id(), link.name}, {});
   if (context.directory_refresher.is_helper_thread(request.get_thread_id()))
     co_return reply_with_recorded_directory(request, link.name);
   if (!context.walks.is_followed(request.get_thread_id())) {
-    const auto read_credentials = [&request] {
-      return request.has_replied() ? std::nullopt : std::optional(request.get_credentials());
-    };
     co_await context.walks.resume_walk({request.get_thread_id(), request.get_node_id()}, link,
-                                       read_credentials);
-    if (request.has_replied()) co_return {};
+                                       request.get_credentials());
   }
   if (context.directory_nodes.may_have_entry({request.get_node_id(), link.name}))
     request.mark_as_revalidation();
@@ -449,8 +440,7 @@ Task<Status> handle_lookup(Request& request, Link link, LeasedNames leased_names
 
 Task<Status> handle_readlink(Request& request, InodeId inode_id) {
   request.mark_as_repeatable();
-  if (!request.has_replied())
-    RIDGE_CO_TRY(co_await request.get_context().walks.handle_readlink(request.get_thread_id()));
+  RIDGE_CO_TRY(co_await request.get_context().walks.handle_readlink(request.get_thread_id()));
   if (request.get_namespace().get_leases().is_enabled())
     request.get_context().permission_checks.record_readlink(request.get_thread_id());
   if (const std::string* target = request.get_context().symlink_targets.find(inode_id)) {

@@ -278,8 +278,7 @@ Task<Result<InodeReply>> look_up_for_open(Request& request, Link link, OpenCall 
   std::optional<OpenFile> file;
   Result<InodeReply> reply = co_await context.client.look_up_and_open(
       request.get_credentials(), std::move(link), call.flags & O_ACCMODE, file);
-  // After an interruption the thread may be in its next call.
-  if (file && !request.has_replied())
+  if (file)
     context.lookup_opens.add_open(identify_caller(request), call, recall_count, std::move(*file),
                                   is_last_name);
   co_return reply;

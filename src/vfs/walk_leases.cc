@@ -149,7 +149,7 @@ void WalkTracker::resume_at_last_name(Walk& walk, const NodeLink& link, const Di
   walk.stage = Stage::kSearched;
 }
 
-Task<> WalkTracker::resume_walk(Thread thread, Link link, CredentialsReader read_credentials) {
+Task<> WalkTracker::resume_walk(Thread thread, Link link, Credentials credentials) {
   const NodeLink node_link{thread.node_id, link.name};
   DirectoryChecks checks;
   bool has_assumed_source = false;
@@ -162,13 +162,11 @@ Task<> WalkTracker::resume_walk(Thread thread, Link link, CredentialsReader read
     walk.source.reset();
     walk.needs_validation = false;
   }
-  const std::optional<Credentials> credentials = read_credentials();
-  if (!credentials) co_return;
-  const auto leased_reply = kernel_leases_.find_entry(*credentials, link);
+  const auto leased_reply = kernel_leases_.find_entry(credentials, link);
   // A create is tracked even if it needs no lookup, for the rename that may follow.
   if (leased_reply && !has_assumed_source && (*leased_reply || checks.count < 2)) co_return;
   std::optional<PathCall> call = co_await inspector_.inspect_path_call(thread.id);
-  if (!call || !read_credentials()) co_return;
+  if (!call) co_return;
   ThreadState& state = get_state(thread.id);
   if (has_assumed_source && state.walk.call == call) {
     state.walk.stage = Stage::kFinished;
@@ -178,9 +176,9 @@ Task<> WalkTracker::resume_walk(Thread thread, Link link, CredentialsReader read
   state.walk = {};
   if (is_excluded(state, *call) || (leased_reply && call->kind != PathCallKind::kCreate)) co_return;
   state.walk.call = std::move(*call);
-  state.walk.credentials = {.user_id = credentials->user_id,
-                            .group_id = credentials->group_id,
-                            .supplementary_group_ids = credentials->supplementary_group_ids};
+  state.walk.credentials = {.user_id = credentials.user_id,
+                            .group_id = credentials.group_id,
+                            .supplementary_group_ids = credentials.supplementary_group_ids};
   resume_at_last_name(state.walk, node_link, checks);
 }
 

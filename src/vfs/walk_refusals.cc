@@ -79,8 +79,7 @@ bool WalkTracker::needs_early_validation(const Walk& walk) const {
 }
 
 // Returns the reply to the getattr of the walk's directory.
-Task<WalkTracker::GetattrResult> WalkTracker::validate_steps(Thread thread,
-                                                             CredentialsReader read_credentials) {
+Task<WalkTracker::GetattrResult> WalkTracker::validate_steps(Thread thread) {
   Walk* walk = &get_state(thread.id).walk;
   // Both paths of a rename often have the same directories.
   if (!has_same_steps(walk->steps, walk->validated_steps)) {
@@ -92,7 +91,6 @@ Task<WalkTracker::GetattrResult> WalkTracker::validate_steps(Thread thread,
     const Result<InodeReply> reply = co_await names.lookup_entry(credentials, link.directory_id, link.name);
     if (!reply && is_shard_outage(reply.error().code))
       names.get_directories().erase_path(credentials.assumed_path);
-    if (!read_credentials()) co_return Error{ErrorCode::kInterrupted, "the caller has stopped waiting"};
     walk = &get_state(thread.id).walk;
     if (!reply && !reply.has_error_code(ErrorCode::kNotFound)) {
       const Error refusal = refuse_walk(*walk);

@@ -185,10 +185,10 @@ Task<WalkTracker::GetattrResult> WalkTracker::handle_getattr(Thread thread, Inod
     reply = continue_call(*state, thread.node_id, inode_id);
   } else {
     RIDGE_CO_TRY(co_await take_refusal(thread.id));
-    reply = co_await follow_getattr(thread, inode_id, read_credentials);
+    reply = co_await follow_getattr(thread, inode_id, std::move(read_credentials));
   }
   if (!reply || !*reply || !needs_early_validation(get_state(thread.id).walk)) co_return reply;
-  co_return co_await validate_steps(thread, std::move(read_credentials));
+  co_return co_await validate_steps(thread);
 }
 
 Task<WalkTracker::GetattrResult> WalkTracker::follow_getattr(Thread thread, InodeId inode_id,
@@ -215,8 +215,7 @@ Task<WalkTracker::GetattrResult> WalkTracker::follow_getattr(Thread thread, Inod
 Task<WalkTracker::GetattrResult> WalkTracker::begin_call(Thread thread, InodeId inode_id,
                                                          CredentialsReader read_credentials) {
   std::optional<PathCall> call = co_await inspector_.inspect_path_call(thread.id);
-  std::optional<Credentials> credentials = call ? read_credentials() : std::nullopt;
-  if (!credentials) co_return std::optional<Attributes>();
+  if (!call) co_return std::optional<Attributes>();
   ThreadState& state = get_state(thread.id);
   evaluate_create(state);
   state.walk = {};
@@ -225,7 +224,7 @@ Task<WalkTracker::GetattrResult> WalkTracker::begin_call(Thread thread, InodeId 
   if (!state.is_followed || is_excluded(state, *call) || !can_follow(*call))
     co_return std::optional<Attributes>();
   state.walk.call = std::move(*call);
-  state.walk.credentials = std::move(*credentials);
+  state.walk.credentials = read_credentials();
   co_return begin_path(state.walk, thread.node_id, inode_id);
 }
 

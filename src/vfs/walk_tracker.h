@@ -49,8 +49,7 @@ class WalkTracker {
     bool is_name_absent = false;
   };
 
-  // Returns nullopt if the thread no longer waits for the reply.
-  using CredentialsReader = std::function<std::optional<Credentials>()>;
+  using CredentialsReader = std::function<Credentials()>;
   // Nullopt if a shard has to be asked.
   using GetattrResult = Result<std::optional<Attributes>>;
 
@@ -66,7 +65,7 @@ class WalkTracker {
   // False if the kernel may have omitted requests of the thread's call. Then call resume_walk() before
   // begin_lookup(). Its credentials must have the capabilities.
   bool is_followed(pid_t thread_id);
-  Task<> resume_walk(Thread thread, Link link, CredentialsReader read_credentials);
+  Task<> resume_walk(Thread thread, Link link, Credentials credentials);
   // Call it right before a reply with a timeout. Returns false if the reply must have none.
   bool try_stop_following();
   // Call it for each lookup, and finish_lookup() with the result of a shard, which it may replace.
@@ -225,7 +224,7 @@ class WalkTracker {
   static bool is_request_certain(const Walk& walk, FileType type);
   std::optional<NodeLink> find_target_link(const Walk& walk) const;
   bool needs_early_validation(const Walk& walk) const;
-  Task<GetattrResult> validate_steps(Thread thread, CredentialsReader read_credentials);
+  Task<GetattrResult> validate_steps(Thread thread);
   Task<Status> refuse_same_call(pid_t thread_id);
   Task<Status> take_refusal(pid_t thread_id);
 
