@@ -133,14 +133,11 @@ std::optional<Attributes> make_placeholder_attributes(MountContext& context, Ino
 
 Task<Result<std::optional<Attributes>>> find_walked_attributes(Request& request, InodeId inode_id) {
   MountContext& context = request.get_context();
-  if (request.has_replied() || context.refresher.is_refresh_thread(request.get_thread_id()))
-    co_return std::optional<Attributes>();
+  if (context.refresher.is_refresh_thread(request.get_thread_id())) co_return std::optional<Attributes>();
   const Attributes* recorded = context.directory_nodes.find_attributes(request.get_node_id());
   if (recorded != nullptr && context.directory_refresher.is_helper_thread(request.get_thread_id()))
     co_return std::optional(*recorded);
-  const auto read_credentials = [&request] {
-    return request.has_replied() ? std::nullopt : std::optional(request.get_user_credentials());
-  };
+  const auto read_credentials = [&request] { return request.get_user_credentials(); };
   co_return co_await context.walks.handle_getattr({request.get_thread_id(), request.get_node_id()}, inode_id,
                                                   read_credentials);
 }
@@ -240,6 +237,7 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
 
 Task<Result<Attributes>> change_attributes(Request& request, InodeId inode_id,
                                            const AttributeChange& change) {
+  const auto commit = request.get_context().attribute_commits.add_request(to_integer(inode_id));
   if (change.size == 0 && !change.is_open_for_writing) {
     RIDGE_CO_ASSIGN(const std::optional<Attributes> truncated,
                     co_await truncate_opened_file(request, inode_id));
@@ -253,6 +251,17 @@ Task<Result<Attributes>> change_attributes(Request& request, InodeId inode_id,
   co_return request.get_context().special_inodes.change_unlinked_inode(inode_id, change);
 }
 
+// Request::begin_file_change() for a truncation. The kernel holds back the file's write-back until the reply,
+// and an earlier change can need that to update the pages. So only its commit is awaited without a timeout.
+Task<> begin_truncation(Request& request, InodeId inode_id) {
+  constexpr Duration kPageUpdateTimeout = 3s;
+  TaskGroup earlier_changes;
+  earlier_changes.spawn(request.begin_file_change(inode_id));
+  if (earlier_changes.size() == 0) co_return;
+  co_await request.get_context().attribute_commits.wait_for_requests(to_integer(inode_id));
+  co_await with_timeout(kPageUpdateTimeout, earlier_changes.join());
+}
+
 Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange change) {
   MountContext& context = request.get_context();
   // A later write-back of earlier stores would replace the time and clear the set-id bits, and new readers
@@ -260,7 +269,7 @@ Task<Status> handle_setattr(Request& request, InodeId inode_id, AttributeChange 
   if ((change.modification_time || change.mode || change.group_id) && !change.size)
     co_await context.page_cache.write_back_pages(inode_id);
   const auto tracking = context.page_cache.track_locked_request(inode_id);
-  co_await request.begin_file_change(inode_id);
+  co_await (change.size ? begin_truncation(request, inode_id) : request.begin_file_change(inode_id));
   RIDGE_CO_TRY(request.check_not_abandoned());
   ForcedSizeTracker::Scope scope(context.page_cache.get_forced_sizes(), inode_id);
   const OwnerWatcher::Setattr setattr{request.get_node_id(), request.get_thread_id(),
@@ -369,8 +378,7 @@ Task<Status> handle_get_acl(Request& request, InodeId inode_id, std::string name
     RIDGE_CO_ASSIGN(const Attributes attributes, co_await fetch_saved_attributes(request, inode_id));
     context.directory_nodes.record_attributes(request.get_node_id(), attributes,
                                               request.get_directory_record_count());
-    if (!request.has_replied())
-      RIDGE_CO_TRY(co_await context.walks.check_fetched_acl(request.get_thread_id(), attributes));
+    RIDGE_CO_TRY(co_await context.walks.check_fetched_acl(request.get_thread_id(), attributes));
     // The kernel caches the ACL for the checks of other threads too.
     co_await context.walks.wait_for_checks(request.get_node_id());
     acl = find_acl(get_permissions(attributes), name);
