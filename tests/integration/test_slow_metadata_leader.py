@@ -140,7 +140,7 @@ def test_node_survives_a_read_outage_of_its_disk(single_shard_cluster, tmp_path)
     flush_metadata_to_tables(cluster)
     pid = cluster.list_nodes()["meta-0"]["pid"]
     disk = cluster.directory / "meta-0"
-    paths = [disk / "lock", disk / "node", *disk.rglob("*.sst")]
+    paths = [disk, disk / "lock", disk / "node", *disk.rglob("*.sst")]
     command = ["strace", "-f", "-qq", "-o", os.devnull, "-p", str(pid),
                "-e", "inject=pread64,openat:error=EIO", *(f"--trace-path={path}" for path in paths)]
     with subprocess.Popen(command) as tracer:
@@ -149,7 +149,8 @@ def test_node_survives_a_read_outage_of_its_disk(single_shard_cluster, tmp_path)
                        "strace is attached")
             cluster.spawn("fsck")
             log_path = cluster.directory / "logs/meta-0.log"
-            wait_until(lambda: "lock: Input/output error" in log_path.read_text(), "the node has restarted")
+            wait_until(lambda: "cannot open the data directory yet" in log_path.read_text(),
+                       "the node has restarted")
         finally:
             tracer.terminate()
     assert cluster.read_file("/saved") == b"saved contents"
