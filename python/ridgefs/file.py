@@ -190,8 +190,6 @@ class RawFile(io.RawIOBase):
             read_size *= 4
 
     def write(self, data: ReadableBuffer, /) -> int:
-        if data.__class__ is b"".__class__ and not data:  # A compression layer writes many of these.
-            return 0
         # An append leaves the position at its end. The size is read first, so that no error follows a write.
         offset = self.size if self._is_appending else self._position
         size = self._file.write(data, offset)
@@ -367,22 +365,27 @@ class _DirectReaderWriter(_DirectReadMixin, _ReaderWriter):  # type: ignore[misc
     pass
 
 
+class _LayerBuffer(io.BufferedWriter):
+    def __del__(self) -> None:
+        """In a reference cycle, this runs before the layer above has written its end."""
+
+
 class CompressedWriter(io.BufferedIOBase):
-    """Forwards to a compression layer, whose own `close` would leave `file` and its errors to a finalizer.
+    """Forwards to a compression layer, whose own `close` would leave `raw` and its errors to a finalizer."""
 
-    `file` has no buffer, because the finalizer of that could close it before the layer has written its end.
-    """
+    _layer: Any = None
 
-    def __init__(self, layer: Any, file: RawFile) -> None:
-        self._layer, self._file = layer, file
-        file.is_wrapped = True
+    def __init__(self, raw: RawFile, block_size: int | None, add_layer: Callable[[Any], Any]) -> None:
+        self._file: Any = raw if block_size == 0 else _LayerBuffer(raw, block_size or WRITE_BUFFER_BYTES)
+        raw.is_wrapped = True
+        self._layer = add_layer(self._file)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._layer, name)
 
     @property
     def closed(self) -> bool:
-        return self._file.closed
+        return bool(self._file.closed)
 
     def writable(self) -> bool:
         return True
@@ -404,7 +407,8 @@ class CompressedWriter(io.BufferedIOBase):
 
     def close(self) -> None:
         try:
-            self._layer.close()
+            if self._layer is not None:
+                self._layer.close()
         finally:
             self._file.close()
 

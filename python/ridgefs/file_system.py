@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import datetime
 import errno
+import functools
 import io
 import os
 import posixpath
@@ -302,7 +303,7 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         # For a text mode, the inherited method calls this one with the binary mode.
         if compression is not None and not mode.startswith("r") and "b" in mode:
             raw = super().open(path, mode, 0, cache_options, **options)
-            return CompressedWriter(compr[compression](raw, mode=mode[0]), raw)
+            return CompressedWriter(raw, block_size, functools.partial(compr[compression], mode=mode[0]))
         stream = super().open(path, mode, block_size, cache_options, compression, **options)
         if "b" not in mode and block_size != 0 and stream.writable():
             # In a reference cycle, the layer below may be finalized before this one has passed its text on.

@@ -215,3 +215,12 @@ def test_file_in_a_reference_cycle_is_saved(shared_cluster, store_directory, mod
     gc.collect()
     with fs.open(path, compression=compression) as file:
         assert file.read() == b"contents"
+
+
+def test_compressed_appends_of_two_files_stay_whole(shared_cluster, store_directory):
+    fs, path = connect_file_system(shared_cluster), f"{store_directory}/log.gz"
+    with fs.open(path, "ab", compression="gzip") as first, fs.open(path, "ab", compression="gzip") as second:
+        first.write(b"first")
+        second.write(b"second")
+    with fs.open(path, compression="gzip") as file:
+        assert file.read() == b"secondfirst"
