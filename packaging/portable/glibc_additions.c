@@ -20,6 +20,10 @@ char __libc_single_threaded = 0;
 
 pid_t gettid(void) { return (pid_t)syscall(SYS_gettid); }
 
+ssize_t getdents64(int descriptor, void* buffer, size_t size) {
+  return syscall(SYS_getdents64, descriptor, buffer, size);
+}
+
 int close_range(unsigned first, unsigned last, int flags) {
   return (int)syscall(SYS_close_range, first, last, flags);
 }
