@@ -6,9 +6,9 @@ from the same removed directory. FUSE_RMDIR and FUSE_RENAME have only names, so 
 | Race | Now |
 | --- | --- |
 | An inode is removed between the lookup of its name and the read of its attributes | The mount repeats the lookup itself |
-| A request finds its directory removed | ESTALE only if the thread's last lookup has returned it, and the call is no retry. Otherwise it behaves as a removed local directory |
+| A request finds its directory removed | ESTALE only if the thread's last lookup has returned it, and the call is no retry and has a path. Otherwise it behaves as a removed local directory |
 | The directory that the kernel has found for `rmdir`, or as a rename's source, has moved | ENOENT from the shard. A store has no `RENAME_EXCHANGE`, so the name was absent during the call |
-| A rename's target has moved | ESTALE. If the retry finds another new directory there, that gets a node that no other call uses, and is replaced unconditionally |
+| A rename's target has moved | ESTALE. If the retry finds another directory there that is empty or new to the mount, that gets a temporary node, which no other call uses, and is replaced unconditionally. Otherwise a further move gives ENOTEMPTY |
 | One of these directories was removed instead | The change proceeds, because the kernel may mark it as dead |
 
 `ThreadLookups` has the results of each thread's last two lookups. The last reply for the name is not enough: another thread's revalidation takes no lock, and can come between a call's lookup and its change.

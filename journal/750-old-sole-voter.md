@@ -15,11 +15,11 @@ The epoch needed one change. A sole voter that added learners took the epoch of 
 Such steps now keep the epoch. For disks of 0.5.0, a configuration with learners ranks below one without at the same epoch.
 
 That left the old disk that starts first: it served old contents until another node ran. Nothing on that disk shows the growth, but the setting `meta` does.
-So a group that never grew waits for a majority of the configured nodes.
+So a restarted sole voter waits for a majority of the configured nodes. At first only a group that had never grown did, which [lost data](bugs/old-sole-voter-reused-grant-ids.md).
 
 **Cost.** A single node whose `meta` lists nodes that do not run yet waits for them after a restart.
 
-**What stays.** If `meta` on the first node was not extended, or the disk is from between a shrink and a second growth, it serves until another member reaches it.
+**What stays.** If `meta` on the first node was not extended, it serves until another member reaches it.
 Its root group meanwhile refuses the other nodes, which exit and must be started again. Delaying that exit by 1 s made it worse: in 8 of 10 simulated seeds the cluster did not
 become ready, and in the one examined they exited between the deletion of an old replica and its snapshot.
 A program of 0.5.0 on the old disk sends no configuration, and is obeyed as before.

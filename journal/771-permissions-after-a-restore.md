@@ -8,6 +8,8 @@ The change log had each inode's permissions, but only `backup diff` read them. A
 | Intersect all logged permissions | A `chmod 000` that was undone would stay |
 | **Intersect the backup's with the last ones** | Chosen. Owner, group and default ACL are the last ones |
 
+A later owner is the exception, because an owner can `chmod`. A directory or a changed file that not everyone could read goes to root. The backup's owner would regain an access that was revoked.
+
 The first draft ignored that Linux disregards an ACL with an empty mask. `PermissionIntersection.GrantsOnlyWhatBothGrant` compares random results with `find_denied_access`.
 
 The log has no record of the copies of a partitioned directory, and a replaying shard serves no request. Logging the copies would not help the logs of format 5.

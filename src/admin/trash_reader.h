@@ -36,7 +36,7 @@ class TrashReader {
   Task<> report_directory_status(std::string path, Status status);
 
   bool is_selected(const TrashListing& entry) const {
-    return entry.id.deletion_time >= options_.first_deletion_time && !entry.restore_token.empty();
+    return entry.get_removal_time() >= options_.first_deletion_time && !entry.restore_token.empty();
   }
   bool is_stopped() const { return is_stopped_; }
   Client& get_client() const { return client_; }

@@ -28,7 +28,7 @@ Task<bool> report_entry(FileBatch& batch, TrashAction action, const std::string&
     batch.get_report().add_success({path, text}, action == TrashAction::kRestore ? "restored" : "purged");
   } else {
     const bool is_directory = entry->type == FileType::kDirectory;
-    const std::string time = format_utc_time(entry->id.deletion_time);
+    const std::string time = format_utc_time(entry->get_removal_time());
     batch.get_report().add_object(
         {{"path", path},
          {"size", entry->size},

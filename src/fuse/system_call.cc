@@ -51,6 +51,10 @@ constexpr auto kCallsWithoutTimes = std::to_array<int64_t>({
     SYS_renameat,  SYS_renameat2, SYS_linkat,    SYS_symlinkat,  SYS_readlinkat, SYS_fchmodat, SYS_fchownat,
     SYS_utimensat, SYS_truncate,  SYS_getxattr,  SYS_lgetxattr,  SYS_chdir,      SYS_execve});
 
+constexpr auto kDescriptorCalls =
+    std::to_array<int64_t>({SYS_fstat, SYS_fchdir, SYS_fchmod, SYS_fchown, SYS_fgetxattr, SYS_fsetxattr,
+                            SYS_flistxattr, SYS_fremovexattr});
+
 // The format is that of proc_pid_status(5). A read of /proc/TID/stat would wait for an execve(2).
 std::string read_status(pid_t thread_id) {
   std::string text;
@@ -207,9 +211,11 @@ Task<> ProcInspector::wait_for_call_return(pid_t thread_id) {
   }
 }
 
-Task<bool> ProcInspector::is_descriptor_stat(pid_t thread_id) {
+Task<bool> ProcInspector::is_descriptor_call(pid_t thread_id) {
   const SystemCall call = co_await read_system_call(thread_id);
-  if (call.number != SYS_statx && call.number != SYS_newfstatat) co_return call.number == SYS_fstat;
+  if (call.number == SYS_utimensat) co_return call.arguments[1] == 0;  // futimens(3) passes no path.
+  if (call.number != SYS_statx && call.number != SYS_newfstatat)
+    co_return std::ranges::count(kDescriptorCalls, call.number) > 0;
   co_return (call.arguments[call.number == SYS_statx ? 2 : 3] & AT_EMPTY_PATH) != 0;
 }
 

@@ -63,7 +63,7 @@ Result<uint32_t> get_mode_for_restored_name(const Caller& caller, const Inode& i
       return make_error(ErrorCode::kRefused, "only root and its owner, uid {}, may restore a FIFO or socket",
                         inode.user_id);
     }
-    if (has_other_name || inode.change_time > removal.change_time) {
+    if (has_other_name || inode.change_time != removal.change_time) {
       return make_error(
           ErrorCode::kRefused, "the file {}, so only root and its owner, uid {}, may restore it",
           has_other_name ? "has another name" : "has changed since this name was removed", inode.user_id);

@@ -4,9 +4,9 @@
 
 namespace ridge {
 
-// For the node of a cluster that was formatted with one metadata node. If `meta_addresses` has more now, its
-// disk may be a copy from before they joined. So the replicas of this thread that have never had another
-// voter lead only after a majority of the configured nodes has answered, and none knows other voters.
+// The disk of a sole voter may be a copy from before other nodes joined its group. So if `meta_addresses` has
+// other nodes, the sole voters of this thread lead only after a majority of the configured nodes has
+// answered, and none has a newer replica with other voters.
 //
 // It suspends those replicas before it returns, so call it before the first tick of `host`. The task resumes
 // them.

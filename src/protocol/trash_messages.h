@@ -40,6 +40,11 @@ struct TrashListing {
   std::string list_token;     // Empty unless it is a directory that the caller could list.
   bool is_expired = false;    // A directory that is kept only for the entries below it.
   bool is_lost = false;       // A file with lost chunks.
+  // The wall time of the removal. `id.deletion_time` orders versions, and stays ahead after a clock was
+  // ahead. Zero for an entry from before format version 6.
+  WallTime removal_time;
+
+  WallTime get_removal_time() const { return removal_time != WallTime() ? removal_time : id.deletion_time; }
 };
 
 // A read. It returns this shard's entries of one directory that the caller may see.
@@ -129,6 +134,8 @@ struct TrashedFile {
   WallTime deletion_time;
   InodeId inode_id{};
   uint64_t stored_bytes = 0;
+  // As in TrashListing, if `deletion_time` is in the future. Only a survey sets it, since format version 6.
+  WallTime removal_time;
 };
 
 // Purges `purged_files`, and then describes the shard's trash in the pool. Safe to retry.

@@ -30,8 +30,7 @@ void Node::tick_election() {
 }
 
 bool Node::can_campaign() const {
-  const bool is_initial = log_.get_latest_configuration().epoch == 0;
-  if (is_sole_voter() && (conflict_tick_count_ > 0 || (is_suspended_ && is_initial))) return false;
+  if (is_sole_voter() && (conflict_tick_count_ > 0 || is_suspended_)) return false;
   return !is_leader() && is_vote_durable() && can_vote_for(log_.get_last_position());
 }
 

@@ -43,9 +43,12 @@ bool Node::is_of_another_history(const Message& message) const {
 bool Node::detect_sole_voter_conflict(const Member& sender, const Message& message) {
   const uint64_t history_id = log_.get_configuration_at(commit_index_).get_history_id();
   if (std::ranges::count(message.sole_voter_history_ids, history_id) > 0) return false;
-  const bool must_step_down =
-      is_sole_voter() && message.history_id != 0 &&
-      std::ranges::count(log_.get_latest_configuration().history_ids, message.history_id) == 0;
+  const Configuration& latest = log_.get_latest_configuration();
+  const bool must_step_down = is_sole_voter() && message.history_id != 0 &&
+                              std::ranges::count(latest.history_ids, message.history_id) == 0;
+  // While it cannot lead, the members of an earlier history must neither replace its log nor learn its term.
+  if (is_suspended_ && is_sole_voter() && !must_step_down && message.history_id != latest.get_history_id())
+    return true;
   const bool must_ignore_sender = message.is_from_sole_voter && history_id != 0;
   if ((!must_step_down && !must_ignore_sender) || RIDGE_IS_BUG_PLANTED("terms-order-histories")) return false;
   conflict_tick_count_ = kConflictTicks;

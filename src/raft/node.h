@@ -102,8 +102,8 @@ class Node {
     is_log_confirmed_ = true;
     is_suspended_ = false;
   }
-  // A sole voter whose group has never had other voters does not campaign until confirm_log().
-  void suspend_initial_sole_voter();
+  // A sole voter does not campaign until confirm_log() or force_sole_voter().
+  void suspend_sole_voter();
   void override_recovery();
   void force_sole_voter();
 
@@ -311,7 +311,7 @@ class Node {
   MetaNodeId conflicting_member_id_{};
   // It has proved that the disk of this sole voter is old.
   std::optional<Member> superseding_member_;
-  bool is_suspended_ = false;  // See suspend_initial_sole_voter().
+  bool is_suspended_ = false;  // See suspend_sole_voter().
 
   // Leaders.
   absl::btree_map<MetaNodeId, Follower> followers_;

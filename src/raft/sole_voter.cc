@@ -60,6 +60,6 @@ bool Node::detect_superseded_log(const Member& sender, const Message& message) {
   return true;
 }
 
-void Node::suspend_initial_sole_voter() { is_suspended_ = true; }
+void Node::suspend_sole_voter() { is_suspended_ = true; }
 
 }  // namespace ridge::raft

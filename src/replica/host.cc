@@ -499,7 +499,7 @@ void ReplicaHost::confirm_log(ShardId shard_id, uint64_t minimum_index, uint64_t
   if (position.index >= minimum_index && raft::get_incarnation(position.term) >= minimum_incarnation) {
     replica->get_node().confirm_log();
   } else if (minimum_index == UINT64_MAX) {
-    replica->get_node().suspend_initial_sole_voter();
+    replica->get_node().suspend_sole_voter();
   } else {
     spdlog::warn(
         "group {}: the log is old: it ends at index {} of incarnation {}, but the witnesses confirm "

@@ -38,8 +38,10 @@ Task<std::optional<Attributes>> find_removed_attributes(Request& request, bool i
   if (recorded == nullptr) co_return std::nullopt;
   Attributes attributes = *recorded;
   // The stat of a path takes effect at its lookup.
-  if (!co_await request.get_inspector().is_descriptor_stat(request.get_thread_id()))
-    co_return is_getattr_of_retry ? std::optional(attributes) : find_removed_directory(request);
+  if (!co_await request.get_inspector().is_descriptor_call(request.get_thread_id())) {
+    if (is_getattr_of_retry) co_return attributes;
+    co_return co_await find_removed_directory(request);
+  }
   attributes.link_count = 0;
   co_return attributes;
 }
@@ -95,7 +97,7 @@ Task<Result<Attributes>> fetch_saved_attributes(Request& request, InodeId inode_
       co_return *directory;
     if (auto attributes = special_inodes.find_attributes(inode_id)) {
       // The stat of a path takes effect at its lookup, when the inode still had that name.
-      if (!follows_lookup || co_await request.get_inspector().is_descriptor_stat(request.get_thread_id()))
+      if (!follows_lookup || co_await request.get_inspector().is_descriptor_call(request.get_thread_id()))
         attributes->link_count = 0;
       co_return *attributes;
     }
@@ -246,7 +248,7 @@ Task<Result<Attributes>> change_attributes(Request& request, InodeId inode_id,
   Result<Attributes> attributes =
       co_await request.get_client().set_attributes(request.get_credentials(), inode_id, change);
   if (!attributes.has_error_code(ErrorCode::kStaleHandle)) co_return attributes;
-  if (const std::optional<Attributes> directory = find_removed_directory(request))
+  if (const std::optional<Attributes> directory = co_await find_removed_directory(request))
     co_return change_unlinked_attributes(*directory, change);
   co_return request.get_context().special_inodes.change_unlinked_inode(inode_id, change);
 }
@@ -341,12 +343,12 @@ Status check_xattr_namespace(std::string_view name) {
 
 // The extended attributes of a removed inode are gone. The kernel's retry keeps only a regular file alive.
 template <typename T>
-Result<T> convert_removal_error(const Request& request, InodeId inode_id, Result<T> result) {
+Task<Result<T>> convert_removal_error(const Request& request, InodeId inode_id, Result<T> result) {
   if (result.has_error_code(ErrorCode::kStaleHandle) &&
-      (find_removed_directory(request) ||
+      (co_await find_removed_directory(request) ||
        (request.is_retry() && request.get_context().special_inodes.find_attributes(inode_id))))
-    return Error{ErrorCode::kNotFound, result.error().message};
-  return result;
+    co_return Error{ErrorCode::kNotFound, result.error().message};
+  co_return result;
 }
 
 // A `capacity` of zero asks for the size.
@@ -432,9 +434,9 @@ Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string nam
   }
   RIDGE_CO_TRY(check_xattr_namespace(name));
   RIDGE_CO_ASSIGN(const std::string value,
-                  convert_removal_error(request, inode_id,
-                                        co_await request.get_namespace().get_xattr(
-                                            request.get_credentials(), inode_id, std::move(name))));
+                  co_await convert_removal_error(request, inode_id,
+                                                 co_await request.get_namespace().get_xattr(
+                                                     request.get_credentials(), inode_id, std::move(name))));
   reply_with_xattr_bytes(request, value, capacity);
   co_return {};
 }
@@ -442,7 +444,7 @@ Task<Status> handle_getxattr(Request& request, InodeId inode_id, std::string nam
 Task<Status> handle_listxattr(Request& request, InodeId inode_id, size_t capacity) {
   request.mark_as_repeatable();
   RIDGE_CO_ASSIGN(const std::vector<std::string> names,
-                  convert_removal_error(
+                  co_await convert_removal_error(
                       request, inode_id,
                       co_await request.get_namespace().list_xattrs(request.get_credentials(), inode_id)));
   std::string list;
@@ -459,7 +461,7 @@ Task<Status> handle_setxattr(Request& request, InodeId inode_id, std::string nam
   XattrCondition condition = XattrCondition::kNone;
   if ((flags & XATTR_CREATE) != 0) condition = XattrCondition::kCreate;
   if ((flags & XATTR_REPLACE) != 0) condition = XattrCondition::kReplace;
-  co_return convert_removal_error(
+  co_return co_await convert_removal_error(
       request, inode_id,
       co_await request.get_namespace().set_xattr(request.get_credentials(), inode_id, std::move(name),
                                                  std::move(value), condition));

@@ -109,8 +109,9 @@ class CallerInspector {
 
   // For the functions of this group, the thread must be waiting for the reply to a request.
 
-  // True for fstat(2) and its equivalents.
-  virtual Task<bool> is_descriptor_stat(pid_t thread_id) = 0;
+  // True for fstat(2), fchmod(2) and the other calls on the attributes of a descriptor, which look up no
+  // path.
+  virtual Task<bool> is_descriptor_call(pid_t thread_id) = 0;
   // False if the call is known to return no times of a file.
   virtual Task<bool> may_return_times(pid_t thread_id) = 0;
   // True for chdir(2) and fchdir(2).

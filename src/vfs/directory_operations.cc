@@ -100,9 +100,10 @@ Task<Status> handle_opendir(Request& request, InodeId inode_id, FileInfo file) {
     reply = co_await request.get_namespace().get_inode(credentials, inode_id, {.access = kReadAccess});
   }
   // The kernel has checked the mode. The listing is empty.
-  if (const auto removed =
-          reply.has_error_code(ErrorCode::kStaleHandle) ? find_removed_directory(request) : std::nullopt)
-    reply = InodeReply{.attributes = *removed};
+  if (reply.has_error_code(ErrorCode::kStaleHandle)) {
+    if (const auto removed = co_await find_removed_directory(request))
+      reply = InodeReply{.attributes = *removed};
+  }
   RIDGE_CO_TRY(reply);
   OwnerWatcher::Watch owner_watch =
       co_await context.owners.watch_directory(node_id, reply->attributes, change_count);
@@ -154,19 +155,19 @@ Task<Status> handle_releasedir(Request& request, uint64_t handle_id) {
 
 }  // namespace
 
-std::optional<Attributes> find_removed_directory(const Request& request) {
+Task<std::optional<Attributes>> find_removed_directory(const Request& request) {
   MountContext& context = request.get_context();
   const Attributes* recorded = context.directory_nodes.find_attributes(request.get_node_id());
   if (recorded == nullptr || request.has_replied() || RIDGE_IS_BUG_PLANTED("removed-directory-gives-estale"))
-    return std::nullopt;
-  if (context.thread_lookups.is_last_result(request.get_thread_id(), request.get_node_id()) &&
-      !request.is_retry()) {
-    context.thread_lookups.clear_lookups(request.get_thread_id());
-    return std::nullopt;
-  }
+    co_return std::nullopt;
   Attributes attributes = *recorded;
   attributes.link_count = 0;
-  return attributes;
+  // The last lookup can be that of an earlier call, and Linux repeats no call on a descriptor.
+  if (!context.thread_lookups.is_last_result(request.get_thread_id(), request.get_node_id()) ||
+      request.is_retry() || co_await context.inspector.is_descriptor_call(request.get_thread_id()))
+    co_return attributes;
+  if (!request.has_replied()) context.thread_lookups.clear_lookups(request.get_thread_id());
+  co_return std::nullopt;
 }
 
 void Dispatcher::start_opendir(const KernelRequest& request) {

@@ -106,6 +106,7 @@ struct Retry {
   bool has_reserved_name = false;
   NodeId directory_node_id = 0;        // Its last lookup has found this directory.
   bool has_fetched_directory = false;  // A getattr has followed that lookup.
+  bool is_target_nonempty = false;  // That directory is a rename's target, and had entries under that name.
 };
 
 // A reply to a lookup that has asked the kernel to move a directory's node.

@@ -136,24 +136,14 @@ Task<bool> reply_with_moved_directory(Request& request, const Attributes& attrib
   co_return true;
 }
 
-// The kernel does not repeat a rename twice. So if the retry finds a new directory as its target, that gets a
-// node that no other call uses, and that the kernel may therefore mark as removed.
-NodeId add_directory_reference(const Request& request, std::string_view name, InodeId inode_id) {
-  MountContext& context = request.get_context();
-  const NodeLink link{request.get_node_id(), name};
-  if (request.is_retry() && context.thread_lookups.is_refused_target(request.get_thread_id(), link) &&
-      !context.directory_nodes.find_child(link.parent_id, inode_id))
-    return context.directory_nodes.add_temporary_node(link, inode_id);
-  return context.directory_nodes.add_reference(link, inode_id);
-}
-
 Task<Status> reply_with_entry(Request& request, const Link& link, Result<InodeReply> reply) {
   RIDGE_CO_TRY(reply);
   Attributes& attributes = reply->attributes;
   MountContext& context = request.get_context();
   if (attributes.type == FileType::kDirectory) {
-    co_await reply_with_directory(request, attributes,
-                                  add_directory_reference(request, link.name, attributes.inode_id));
+    co_await reply_with_directory(
+        request, attributes,
+        context.directory_nodes.add_reference({request.get_node_id(), link.name}, attributes.inode_id));
     co_return {};
   }
   context.directory_nodes.remove_link({request.get_node_id(), link.name});
@@ -263,6 +253,52 @@ Task<Status> check_rename(const Request& request, const Link& link, const Result
   co_return co_await context.rename_races.check_lookup(request.get_thread_id(), link, reply, leased_names);
 }
 
+Task<Result<bool>> is_directory_empty(const Request& request, InodeId inode_id) {
+  Credentials credentials = request.get_user_credentials();
+  credentials.is_prechecked = true;
+  DirectoryPage page;
+  while (page.entries.empty() && page.next_cursor < kEndCursor) {
+    RIDGE_CO_ASSIGN(page, co_await request.get_namespace().read_directory(
+                              credentials, inode_id, page.next_cursor, false, /*entry_limit=*/1));
+  }
+  const bool is_empty = page.entries.empty();
+  co_return is_empty;
+}
+
+// The kernel does not repeat a rename twice, so the retry must not depend on where a new target is by then.
+enum class TargetKind : uint8_t {
+  kOther,
+  kReplaceable,  // It gets a node that no other call uses, and that the kernel may therefore mark as removed.
+  kNonempty,     // It keeps its node, and a further move gives ENOTEMPTY.
+};
+
+// For a directory that the lookup of a retry has found as `link`.
+Task<TargetKind> classify_target(const Request& request, const Link& link, InodeId inode_id) {
+  using enum TargetKind;
+  MountContext& context = request.get_context();
+  const NodeLink node_link{request.get_node_id(), link.name};
+  const auto refused_target = context.thread_lookups.find_refused_target(request.get_thread_id(), node_link);
+  // A rename to the same name, whose paths lead through two nodes of the parent.
+  const bool is_source = context.thread_lookups.repeats_previous_result(request.get_thread_id(), inode_id);
+  if ((!refused_target && !is_source) || request.has_replied() ||
+      !co_await context.inspector.may_rename(request.get_thread_id()))
+    co_return kOther;
+  if (is_source || !context.directory_nodes.find_child(request.get_node_id(), inode_id))
+    co_return kReplaceable;
+  // A second node makes the kernel invalidate its entry of the first, and detach the mounts below it. So that
+  // is limited to a directory that has got the name during the call, and that is about to lose it.
+  if (inode_id == refused_target->inode_id) co_return kOther;
+  const Result<bool> is_empty = co_await is_directory_empty(request, inode_id);
+  if (!is_empty) co_return is_empty.has_error_code(ErrorCode::kStaleHandle) ? kReplaceable : kOther;
+  if (*is_empty) co_return kReplaceable;
+  // It may have got its entries after a move.
+  const Result<InodeReply> entry = co_await look_up_prechecked(request, link);
+  if (entry) co_return entry->attributes.inode_id == inode_id ? kNonempty : kReplaceable;
+  co_return entry.has_error_code(ErrorCode::kNotFound) || entry.has_error_code(ErrorCode::kStaleHandle)
+      ? kReplaceable
+      : kOther;
+}
+
 // Another client may change a name between the kernel's lookup and its open, create or stat. The kernel
 // retries only once, so the lookup of that retry keeps its file alive, or an absent name absent.
 Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry,
@@ -294,7 +330,13 @@ Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry,
       context.directory_nodes.pin_directory(reply->attributes.inode_id);
   }
   if (status && is_directory) {
-    retry.directory_node_id = add_directory_reference(request, link.name, reply->attributes.inode_id);
+    const NodeLink node_link{request.get_node_id(), link.name};
+    const InodeId inode_id = reply->attributes.inode_id;
+    const TargetKind kind = co_await classify_target(request, link, inode_id);
+    retry.is_target_nonempty = kind == TargetKind::kNonempty;
+    retry.directory_node_id = kind == TargetKind::kReplaceable
+                                  ? context.directory_nodes.add_temporary_node(node_link, inode_id)
+                                  : context.directory_nodes.add_reference(node_link, inode_id);
     retry.has_fetched_directory = false;
   }
   context.retries.insert(request.get_thread_id(), retry);
@@ -429,6 +471,15 @@ Task<Status> handle_lookup(Request& request, Link link, LeasedNames leased_names
       reply_before_failure(request, link.name, reply.error(), is_path_refused))
     co_return {};
   RIDGE_CO_TRY(co_await check_rename(request, link, reply, lookup, leased_names));
+  // As in classify_target(). The kernel can have used its retry without an ESTALE of the mount.
+  if (reply && lookup.source &&
+      context.thread_lookups.repeats_previous_result(request.get_thread_id(), reply->attributes.inode_id) &&
+      co_await context.inspector.may_rename(request.get_thread_id())) {
+    co_await reply_with_directory(
+        request, reply->attributes,
+        context.directory_nodes.add_temporary_node(lookup.link, reply->attributes.inode_id));
+    co_return {};
+  }
   if (reply && reply->attributes.type == FileType::kDirectory &&
       co_await reply_with_moved_directory(request, reply->attributes, link.name)) {
     co_return {};
@@ -587,6 +638,18 @@ Task<Status> handle_rename(Request& request, Link source, Link destination, Node
       context.thread_lookups.find_lookup(thread_id, target_link).value_or(ThreadLookups::Directory());
   context.thread_lookups.clear_lookups(thread_id);
   context.rename_cycles.record_rename(thread_id);
+  // The kernel sends such a rename only if it has two nodes for the name. A success would change nothing in
+  // the store, but the kernel would mark the second node as dead.
+  const bool is_same_name =
+      source.directory_id == destination.directory_id && source.name == destination.name;
+  if (is_same_name && target.node_id != 0 && !context.directory_nodes.is_temporary(target.node_id)) {
+    context.thread_lookups.mark_refused_target(thread_id, target_link, target);
+    co_return make_error(ErrorCode::kStalePath, "the name {} has changed between its two lookups",
+                         quote_name(source.name));
+  }
+  const std::optional<Retry> retry = request.find_retry();
+  const bool is_target_nonempty =
+      retry && retry->is_target_nonempty && retry->directory_node_id == target.node_id;
   const std::optional<InodeId> file_id = context.walks.find_file_id(source_link);
   request.begin_name_change(source);
   request.begin_name_change(destination, new_parent_id);
@@ -600,14 +663,19 @@ Task<Status> handle_rename(Request& request, Link source, Link destination, Node
        .expected_id = get_expected_id(request, directory),
        .expected_target_id = get_expected_id(request, target)});
   const Status status = co_await context.link_counts.run_removal(destination, thread_id, std::move(change));
+  // The call takes effect at the lookup of its target.
+  if (status.has_error_code(ErrorCode::kStalePath) && is_target_nonempty)
+    co_return make_error(ErrorCode::kNotEmpty, "the directory {} is not empty", quote_name(destination.name));
   if (status.has_error_code(ErrorCode::kStalePath) && target.node_id != 0 && !request.has_replied())
-    context.thread_lookups.mark_refused_target(thread_id, target_link);
+    context.thread_lookups.mark_refused_target(thread_id, target_link, target);
   RIDGE_CO_TRY(status);
   context.link_counts.forget_name(source);
   context.kernel_leases.record_rename(thread_id, source, destination.directory_id);
   if (request.reply(&KernelChannel::send_status, 0)) {
     context.directory_nodes.retire_node(target.node_id);
-    context.directory_nodes.record_rename(source_link, target_link, directory.node_id);
+    // ThreadLookups has only the second result of one link, which is the dead node.
+    context.directory_nodes.record_rename(source_link, target_link,
+                                          source_link == target_link ? 0 : directory.node_id);
     if (file_id) context.walks.record_file_id(target_link, *file_id);
   }
   co_return {};

@@ -24,13 +24,21 @@ bool ThreadLookups::is_last_result(pid_t thread_id, NodeId node_id) const {
   return thread != nullptr && thread->last.directory.node_id == node_id;
 }
 
-void ThreadLookups::mark_refused_target(pid_t thread_id, NodeLink target) {
-  threads_.find_or_insert(thread_id).refused_target = std::move(target);
+bool ThreadLookups::repeats_previous_result(pid_t thread_id, InodeId inode_id) const {
+  const Thread* thread = threads_.find(thread_id);
+  return thread != nullptr && thread->previous.link.name == thread->last.link.name &&
+         thread->previous.directory.inode_id == inode_id;
 }
 
-bool ThreadLookups::is_refused_target(pid_t thread_id, const NodeLink& link) const {
+void ThreadLookups::mark_refused_target(pid_t thread_id, NodeLink link, Directory directory) {
+  threads_.find_or_insert(thread_id).refused_target = {std::move(link), directory};
+}
+
+std::optional<ThreadLookups::Directory> ThreadLookups::find_refused_target(pid_t thread_id,
+                                                                           const NodeLink& link) const {
   const Thread* thread = threads_.find(thread_id);
-  return thread != nullptr && thread->refused_target == link;
+  if (thread == nullptr || thread->refused_target.link != link) return std::nullopt;
+  return thread->refused_target.directory;
 }
 
 }  // namespace ridge

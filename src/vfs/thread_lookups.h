@@ -24,12 +24,15 @@ class ThreadLookups {
   // With leases the result can be that of an earlier call.
   std::optional<Directory> find_lookup(pid_t thread_id, const NodeLink& link) const;
   bool is_last_result(pid_t thread_id, NodeId node_id) const;
+  // True if the lookup before the last one had the same name below another node, and has returned `inode_id`.
+  bool repeats_previous_result(pid_t thread_id, InodeId inode_id) const;
   // Call it when the thread's next request cannot belong to the same path walk.
   void clear_lookups(pid_t thread_id) { threads_.erase(thread_id); }
 
-  // The thread's rename to `target` has got ESTALE. The mark ends with clear_lookups().
-  void mark_refused_target(pid_t thread_id, NodeLink target);
-  bool is_refused_target(pid_t thread_id, const NodeLink& link) const;
+  // The thread's rename to `link` has got ESTALE. The mark ends with clear_lookups().
+  void mark_refused_target(pid_t thread_id, NodeLink link, Directory directory);
+  // Returns the `directory` of that mark, if it has `link`.
+  std::optional<Directory> find_refused_target(pid_t thread_id, const NodeLink& link) const;
 
  private:
   struct Lookup {
@@ -39,7 +42,7 @@ class ThreadLookups {
   struct Thread {
     Lookup previous;
     Lookup last;
-    NodeLink refused_target;
+    Lookup refused_target;
   };
 
   BoundedCache<pid_t, Thread> threads_;

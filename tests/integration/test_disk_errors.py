@@ -210,6 +210,8 @@ def test_detach_does_not_wait_for_a_hung_disk(start_cluster, tmp_path, call_name
         if call_name == "close":
             wait_for_opening(cluster, directory)
             (directory / "lock").rename(hung_path)
+        else:
+            wait_until(lambda: call_name in trace_path.read_text(), "the recovery hangs")
         assert cluster.spawn("disk", "detach", "storage-0", directory).wait(timeout=60) == 0
         wait_until(lambda: call_name in trace_path.read_text(), "the call hangs")
         cluster.write_file("/file", b"contents")

@@ -117,6 +117,7 @@ def test_stale_mirror_does_not_block_a_drain(start_cluster):
             file.write(b"changed")
     cluster.wait_for_resync()
     removal = cluster.run("server", "remove", "storage-0", "--timeout", "4m", exit_code=None)
+    assert removal.returncode == 0 or b"cannot be placed" in removal.stderr
     check_outcome(removal.returncode, 0)
 
 

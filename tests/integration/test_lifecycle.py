@@ -184,8 +184,8 @@ def check_returning_trees(cluster, delay_s):
 
     wait_until(record_expiries, "all files have expired")
     assert min(lifetimes_s.values()) >= delay_s, lifetimes_s
-    return True
     cluster.run("fsck")
+    return True
 
 
 @pytest.mark.parametrize("command, path", [

@@ -45,12 +45,21 @@ def grow_to_three_nodes(cluster):
     cluster.run("metadata", "wait")
 
 
-def grow_after_disk_copy(start_cluster, copy_directory):
-    """Leaves three stopped metadata nodes, of which meta-0 has its disk from before the others joined."""
-    cluster = start_cluster(storage_count=2, has_trash=True)
+def write_old_contents(cluster):
     for path in PATHS:
         cluster.run("mkdir", f"ridge:{os.path.dirname(path)}")
         cluster.write_file(path, b"old contents")
+
+
+def configure_only_first_node(cluster):
+    config_path = cluster.directory / "node.toml"
+    config_path.write_text(re.sub(r'(?m)^(meta = \["[^"]*").*$', r"\1]", config_path.read_text()))
+
+
+def grow_after_disk_copy(start_cluster, copy_directory):
+    """Leaves three stopped metadata nodes, of which meta-0 has its disk from before the others joined."""
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    write_old_contents(cluster)
     copy_disk(cluster, "meta-0", copy_directory)
     grow_to_three_nodes(cluster)
     for path in PATHS:
@@ -74,16 +83,70 @@ def test_disk_from_before_the_growth_starts_last(start_cluster, tmp_path):
     assert_new_contents(cluster)
 
 
-def test_disk_from_before_the_growth_starts_first(start_cluster, tmp_path):
-    cluster = grow_after_disk_copy(start_cluster, tmp_path)
+def start_waiting_node(cluster):
     log_offset = len(read_log(cluster, "meta-0"))
-    spawn_meta_node(cluster, "meta-0")
+    process = spawn_meta_node(cluster, "meta-0")
     wait_until(lambda: re.search("leading in term|waits for", read_log(cluster, "meta-0")[log_offset:]),
                "meta-0 leads or waits")
     assert "leading in term" not in read_log(cluster, "meta-0")[log_offset:]
+    return process
+
+
+def test_disk_from_before_the_growth_starts_first(start_cluster, tmp_path):
+    cluster = grow_after_disk_copy(start_cluster, tmp_path)
+    start_waiting_node(cluster)
     spawn_meta_node(cluster, "meta-1")
     spawn_meta_node(cluster, "meta-2")
     assert_new_contents(cluster)
+
+
+def force_sole_voter(cluster):
+    cluster.run("metadata", "override", "meta-0", "--config", cluster.directory / "node.toml", "--sole-voter",
+                "--accept-data-loss")
+
+
+def stop_after_override(start_cluster):
+    """Leaves meta-0 as a stopped sole voter. The other two nodes of `meta` are stopped and empty."""
+    cluster = start_cluster(storage_count=2, meta_count=3, has_trash=True)
+    cluster.run("metadata", "wait")
+    cluster.run_local("kill", "meta-0")
+    cluster.run_local("wipe", "meta-1", "meta-2")
+    cluster.run_local("start", "meta-0")
+    wait_until(lambda: cluster.run("metadata", "replicas", exit_code=None).stdout.count(b"recovering") == 9,
+               "meta-0 has opened its replicas")
+    force_sole_voter(cluster)
+    write_old_contents(cluster)
+    cluster.run_local("kill", "meta-0")
+    return cluster
+
+
+def test_disk_from_after_an_override_starts_first(start_cluster, tmp_path):
+    cluster = stop_after_override(start_cluster)
+    shutil.copytree(cluster.directory / "meta-0", tmp_path / "meta-0")
+    cluster.run_local("up")
+    wait_until(lambda: {row["voter_count"] for row in cluster.run_json("metadata", "replicas")} == {3},
+               "each group has three voters")
+    cluster.run("metadata", "wait")
+    for path in PATHS:
+        cluster.write_file(path, b"new contents")
+    cluster.run_local("kill", "meta-0", "meta-1", "meta-2")
+    replace_disk(cluster, "meta-0", tmp_path)
+    start_waiting_node(cluster)
+    spawn_meta_node(cluster, "meta-1")
+    spawn_meta_node(cluster, "meta-2")
+    assert_new_contents(cluster)
+
+
+@pytest.mark.parametrize("remedy", ["override", "meta"])
+def test_survivor_restarts_without_the_destroyed_nodes(start_cluster, remedy):
+    cluster = stop_after_override(start_cluster)
+    if remedy == "override":
+        start_waiting_node(cluster)
+        force_sole_voter(cluster)
+    else:
+        configure_only_first_node(cluster)
+        spawn_meta_node(cluster, "meta-0")
+    assert [cluster.read_file(path) for path in PATHS] == [b"old contents"] * len(PATHS)
 
 
 def test_stopped_cluster_grows(start_cluster):
@@ -169,6 +232,7 @@ def test_two_disks_from_before_the_fifth_node(start_cluster, tmp_path):
     for name in old_names:
         copy_disk(cluster, name, tmp_path)
     cluster.run_local("up", "--meta", 5)
+    wait_until(lambda: len(cluster.run_json("metadata", "list")) == 5, "meta-4 has joined")
     cluster.run("metadata", "wait")
     cluster.write_file("/file", b"contents")
     cluster.run_local("kill", *names, "meta-4")
@@ -182,10 +246,53 @@ def test_two_disks_from_before_the_fifth_node(start_cluster, tmp_path):
 @mark_known_issue("a disk from before the growth serves old contents if `meta` lists no other node")
 def test_disk_from_before_the_growth_with_its_old_configuration(start_cluster, tmp_path):
     cluster = grow_after_disk_copy(start_cluster, tmp_path)
-    config_path = cluster.directory / "node.toml"
-    config_path.write_text(re.sub(r'(?m)^(meta = \["[^"]*").*$', r"\1]", config_path.read_text()))
+    configure_only_first_node(cluster)
     spawn_meta_node(cluster, "meta-0")
     check_outcome(cluster.run("cat", f"ridge:{PATHS[0]}", exit_code=None).stdout == b"old contents", False)
+
+
+@mark_known_issue("a disk from before the growth that serves deletes the blobs that its own changes drop")
+def test_overwrite_on_a_disk_from_before_the_growth(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2, has_trash=False)
+    cluster.write_file("/file", os.urandom(200_000))
+    cluster.wait_for_resync()
+    copy_disk(cluster, "meta-0", tmp_path)
+    grow_to_three_nodes(cluster)
+    cluster.run_local("kill", "meta-0", "meta-1", "meta-2")
+    os.rename(cluster.directory / "meta-0", tmp_path / "current-disk")
+    shutil.move(tmp_path / "meta-0", cluster.directory / "meta-0")
+    node_config = (cluster.directory / "node.toml").read_text()
+    configure_only_first_node(cluster)
+    cluster.run_local("kill", "storage-0", "storage-1")
+    process = spawn_meta_node(cluster, "meta-0")
+    cluster.run_local("start", "storage-0", "storage-1")
+    cluster.write_file("/file", os.urandom(200_000))
+    cluster.wait_for_resync()
+    wait_until(lambda: cluster.get_status()["pending_deletion_count"] == 0, "the old blobs are deleted")
+    process.kill()
+    process.wait()
+    shutil.rmtree(cluster.directory / "meta-0")
+    os.rename(tmp_path / "current-disk", cluster.directory / "meta-0")
+    (cluster.directory / "node.toml").write_text(node_config)
+    for name in ("meta-0", "meta-1", "meta-2"):
+        spawn_meta_node(cluster, name)
+    cluster.run("metadata", "wait")
+    cluster.run("stat", "ridge:/file")
+    check_outcome(cluster.run("cat", "ridge:/file", exit_code=None).returncode, 0)
+
+
+@pytest.mark.slow
+@mark_known_issue("no group elects a leader if two of three disks have new addresses after a power cut")
+def test_two_disks_move_to_other_addresses_during_a_power_cut(start_cluster):
+    cluster = start_cluster(storage_count=1, meta_count=3, has_trash=True)
+    old_addresses = [get_meta_address(cluster, name) for name in ("meta-1", "meta-2")]
+    cluster.run_local("kill", "meta-0", "meta-1", "meta-2")
+    for old_address, port in zip(old_addresses, (19000, 19100), strict=True):
+        for path in (cluster.config_path, cluster.directory / "node.toml"):
+            path.write_text(path.read_text().replace(old_address, f"{old_address.split(':')[0]}:{port}"))
+    for name in ("meta-0", "meta-1", "meta-2"):
+        spawn_meta_node(cluster, name)
+    check_outcome(cluster.run("metadata", "wait", "--timeout", "20s", exit_code=None).returncode, 0)
 
 
 @mark_known_issue("after a sole node's old disk, a restore loses a file whose layout both histories changed")
@@ -211,4 +318,5 @@ def test_restore_of_a_file_that_two_histories_have_changed(start_cluster, tmp_pa
     run_ridge("backup", "restore", tmp_path / "backup", "--config", cluster.directory / "node.toml",
               "--name", "meta-0", "--data", cluster.directory / "meta-0")
     cluster.run_local("start", "meta-0")
+    cluster.run("stat", "ridge:/file")
     check_outcome(cluster.run("cat", "ridge:/file", exit_code=None).stdout == contents, True)

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "meta/permissions.h"
 #include "meta/records.h"
 
 namespace ridge {
@@ -58,6 +59,22 @@ void restrict_classes(const Permissions& restored, Permissions& logged) {
   }
 }
 
+bool has_universal_access(const Permissions& permissions, AccessMask access) {
+  return (permissions.mode & access) == access &&
+         std::ranges::all_of(list_effective_entries(permissions),
+                             [access](const AclEntry& entry) { return (entry.access & access) == access; });
+}
+
+// True if `restored` may have contents or entries that some user cannot read, and that were gone at `change`.
+bool may_have_removed_private_contents(const Inode& restored, const InodeChange& change) {
+  const Permissions permissions = get_permissions(restored);
+  // The log does not tell whether a directory's entries have changed.
+  if (restored.directory) return !has_universal_access(permissions, kReadAccess | kExecuteAccess);
+  const FileLayout& layout = restored.contents.layout;
+  return layout.size > 0 && layout.data_generation != change.data_generation &&
+         !has_universal_access(permissions, kReadAccess);
+}
+
 }  // namespace
 
 Permissions intersect_permissions(FileType type, const Permissions& restored, Permissions logged) {
@@ -81,19 +98,23 @@ void PermissionReplay::add_changes(const std::vector<InodeChange>& changes) {
     if (!change.permissions) continue;
     const Result<Inode> inode = shard_.get_inodes().load(*transaction, change.inode_id);
     if (inode && get_permissions(*inode) != *change.permissions)
-      changed_permissions_[change.inode_id] = *change.permissions;
+      last_changes_[change.inode_id] = change;
     else
-      changed_permissions_.erase(change.inode_id);
+      last_changes_.erase(change.inode_id);
   }
 }
 
 Task<> PermissionReplay::restrict_inodes() {
-  for (const auto& [inode_id, logged] : changed_permissions_) {
+  for (const auto& [inode_id, change] : last_changes_) {
     co_await shard_.get_leadership().wait_for_capacity();
     const BackgroundTransaction transaction(shard_.get_leadership());
     Result<Inode> inode = shard_.get_inodes().load(*transaction, inode_id);
     if (!inode) continue;
-    Permissions permissions = intersect_permissions(inode->type, get_permissions(*inode), logged);
+    Permissions permissions =
+        intersect_permissions(inode->type, get_permissions(*inode), *change.permissions);
+    // An owner can change the mode. The backup's owner has lost the inode, so only root remains.
+    if (permissions.user_id != inode->user_id && may_have_removed_private_contents(*inode, change))
+      permissions.user_id = 0;
     if (permissions == get_permissions(*inode)) continue;
     inode->mode = permissions.mode;
     inode->user_id = permissions.user_id;

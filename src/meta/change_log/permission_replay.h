@@ -23,7 +23,7 @@ class PermissionReplay {
 
  private:
   Shard& shard_;
-  absl::btree_map<InodeId, Permissions> changed_permissions_;  // Only where they differ from the inode's.
+  absl::btree_map<InodeId, InodeChange> last_changes_;  // Only where the permissions differ from the inode's.
 };
 
 }  // namespace ridge

@@ -16,10 +16,9 @@ class RetentionClock {
   }
   bool has_started() const { return start_.has_value(); }
 
-  WallTime read_time() {
-    if (!start_) start_ = {get_runtime().get_wall_time(), get_time()};
-    return start_->first + (get_time() - start_->second);
-  }
+  // Both require has_started().
+  WallTime read_time() const { return start_->first + get_time_since_resume(); }
+  Duration get_time_since_resume() const { return get_time() - start_->second; }
 
  private:
   std::optional<std::pair<WallTime, TimePoint>> start_;

@@ -59,9 +59,11 @@ std::optional<TrashListing> describe_entry(Namespace& services, const Identity& 
   if (!may_restore && !may_list) return std::nullopt;
   TrashListing listing{id, inode->type, get_attributes(*inode).size, may_restore ? record.order.user_id : 0,
                        make_trash_position(id)};
+  TrashTable& trash = services.lifetime.get_trash();
+  listing.removal_time = trash.estimate_removal_time(context.transaction, record);
   listing.is_expired =
       record.directory && (record.order.retention == 0s ||
-                           services.lifetime.get_trash().read_retention_time() >= get_retention_end(record));
+                           trash.read_retention_time(context.transaction) >= get_retention_end(record));
   listing.is_lost = inode->contents.layout.chunk_counts.lost > 0;
   if (may_restore) listing.restore_token = issue_token(shard, identity, TrashRight::kRestore, id);
   if (may_purge) listing.purge_token = issue_token(shard, identity, TrashRight::kPurge, id);
@@ -240,12 +242,12 @@ Result<Inode> load_restorable_inode(Shard& shard, Transaction& transaction, cons
 
 // A process that keeps a removed file open expects that nobody can open it to read the later writes.
 Status check_file_closed(Namespace& services, const Caller& caller, const Inode& inode,
-                         WallTime deletion_time) {
+                         WallTime removal_time) {
   if (inode.type != FileType::kRegular || inode.is_trashed || check_owner(caller, inode) ||
       !services.lifetime.may_be_open(inode.id))
     return {};
   // Closes are reported with keep-alives, so the client retries if the removal is recent.
-  const bool is_recent = std::chrono::abs(get_runtime().get_wall_time() - deletion_time) <
+  const bool is_recent = std::chrono::abs(get_runtime().get_wall_time() - removal_time) <
                          services.shard.get_options().session_timeout / 3;
   return make_error(is_recent ? ErrorCode::kBusy : ErrorCode::kRefused,
                     "the file may still be open, so only root and its owner, uid {}, may restore it",
@@ -274,7 +276,7 @@ Task<Result<RestoreTrashRequest::Reply>> handle_restore(Namespace& services, con
       RIDGE_ASSIGN(Inode inode, load_restorable_inode(services.shard, context.transaction, record, link));
       RIDGE_ASSIGN(inode.mode, get_mode_for_restored_name(context.caller, inode, get_removal(record),
                                                           restored.destination_permissions));
-      RIDGE_TRY(check_file_closed(services, context.caller, inode, record.id.deletion_time));
+      RIDGE_TRY(check_file_closed(services, context.caller, inode, get_removal(record).change_time));
       if (request.is_dry_run) return dry_run_abort;
       services.lifetime.get_trash().erase_entry(context.transaction, record, inode);
       apply_link_change(services, context, inode, {.inode_id = inode.id, .added_link = link});

@@ -52,7 +52,8 @@ Task<> TrashPurger::purge_expired_entries() {
     {
       const BackgroundTransaction transaction(shard_.get_leadership());
       table_.save_retention_time(*transaction);
-      const WallTime end_time = check_metadata_space(shard_) ? table_.read_retention_time() : WallTime::max();
+      const WallTime end_time =
+          check_metadata_space(shard_) ? table_.read_retention_time(*transaction) : WallTime::max();
       const std::vector<TrashRecord> records =
           TrashTable::list_expiring_entries(*transaction, end_time, kExpiryBatchSize, start);
       if (records.size() == kExpiryBatchSize) previous = records.back();
@@ -81,7 +82,7 @@ Task<> TrashPurger::purge_empty_directories(std::vector<TrashEntryId> directory_
   co_await shard_.get_leadership().wait_for_capacity();
   if (services_.lifetime.may_lack_links()) co_return;
   const BackgroundTransaction transaction(shard_.get_leadership());
-  const WallTime now = table_.read_retention_time();
+  const WallTime now = table_.read_retention_time(*transaction);
   for (const TrashEntryId& id : directory_ids) {
     const std::optional<TrashRecord> directory = TrashTable::find_entry(*transaction, id);
     if (!directory) continue;  // Restored meanwhile.
@@ -118,7 +119,8 @@ Task<Result<FindTrashChildrenRequest::Reply>> TrashPurger::find_children(const I
           for (const TrashRecord& child :
                TrashTable::list_entries(context.transaction, directory_id, {}, {}, 1))
             reply.children.push_back(
-                {directory_id, context.now + (get_expiry_time(child) - table_.read_retention_time())});
+                {directory_id,
+                 context.now + (get_expiry_time(child) - table_.read_retention_time(context.transaction))});
         }
         return reply;
       });

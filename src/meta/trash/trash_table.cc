@@ -14,7 +14,8 @@ namespace ridge {
 namespace {
 
 constexpr uint64_t kPoolShareDivisor = 10;
-constexpr Duration kClockSaveInterval = 10min;
+constexpr Duration kMinClockSaveInterval = 10s;
+constexpr Duration kMaxClockSaveInterval = 10min;
 constexpr size_t kSurveyPageSize = RIDGE_STEP_SIZE(SurveyTrashRequest::kMaxFileCount);
 
 enum class TrashPositionKind : uint8_t { kName = 0, kAlias };
@@ -155,15 +156,42 @@ bool TrashTable::has_stored_clocks() const {
          is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version);
 }
 
-WallTime TrashTable::read_retention_time() {
-  if (!has_stored_clocks()) return get_runtime().get_wall_time();
+WallTime TrashTable::read_retention_time(Transaction& transaction) {
+  const WallTime now = get_runtime().get_wall_time();
+  if (!has_stored_clocks()) return now;
+  if (!retention_clock_.has_started()) retention_clock_.resume_from(find_clock_start(transaction, now));
   return retention_clock_.read_time();
 }
 
+WallTime TrashTable::find_clock_start(Transaction& transaction, WallTime now) {
+  // The newest entry is no lower bound: if it was dated ahead, all others would expire.
+  const std::vector<TrashRecord> records = list_expiring_entries(transaction, WallTime::max(), 1);
+  // Zero means that the clock has never run.
+  return std::max({now, WallTime(Duration(1)), records.empty() ? now : records.front().id.deletion_time});
+}
+
+WallTime TrashTable::estimate_removal_time(Transaction& transaction, const TrashRecord& record) {
+  if (record.change_time == WallTime()) return {};
+  // The RetentionClock omits outages, so it only limits a `change_time` from a clock that was ahead.
+  const Duration min_age = read_retention_time(transaction) - (record.id.deletion_time + record.clock_offset);
+  return std::min(record.change_time, get_runtime().get_wall_time() - min_age);
+}
+
+void TrashTable::set_removal_time(Transaction& transaction, TrashedFile& file) {
+  if (file.deletion_time <= get_runtime().get_wall_time()) return;
+  const Result<Inode> inode = shard_.get_inodes().load(transaction, file.inode_id);
+  if (!inode || inode->trashed_links.empty()) return;
+  if (const auto record = find_entry(transaction, get_entry_id(*inode, inode->trashed_links.back())))
+    file.removal_time = estimate_removal_time(transaction, *record);
+}
+
 void TrashTable::save_retention_time(Transaction& transaction) {
-  if (!has_stored_clocks() || read_retention_time() < stored_retention_time_ + kClockSaveInterval ||
-      !has_entries(transaction))
-    return;
+  if (!has_stored_clocks()) return;
+  const Duration unsaved_duration = read_retention_time(transaction) - stored_retention_time_;
+  // The interval grows with the leader's uptime, so the clock also advances if the leader changes often.
+  const Duration interval =
+      std::clamp(retention_clock_.get_time_since_resume() / 10, kMinClockSaveInterval, kMaxClockSaveInterval);
+  if (unsaved_duration < interval || !has_entries(transaction)) return;
   is_dirty_ = true;
   flush(transaction);
 }
@@ -209,7 +237,7 @@ void TrashTable::add_entry(RequestContext& context, Inode& inode, const Link& li
     inode.trashed_links.push_back({link, record.id.deletion_time});
   }
   if (has_stored_clocks()) {
-    record.clock_offset = read_retention_time() - record.id.deletion_time;
+    record.clock_offset = read_retention_time(context.transaction) - record.id.deletion_time;
     is_dirty_ = true;
   }
   put_record(context.transaction, record);
@@ -377,6 +405,8 @@ SurveyTrashRequest::Reply TrashTable::survey_files(Transaction& transaction,
                         reply.oldest_files.push_back(file);
                       return !reply.next_file;
                     });
+  for (TrashedFile& file : reply.oldest_files) set_removal_time(transaction, file);
+  if (reply.next_file) set_removal_time(transaction, *reply.next_file);
   if (request.target_ids.empty()) return reply;
   const TargetSet target_ids(request.target_ids.begin(), request.target_ids.end());
   for (TrashedFile& file : reply.oldest_files) {

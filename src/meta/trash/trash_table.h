@@ -50,7 +50,12 @@ class TrashTable {
   static bool was_ever_enabled(Transaction& transaction);
 
   // Returns the time of the RetentionClock, or before format version 6 the wall time.
-  WallTime read_retention_time();
+  WallTime read_retention_time(Transaction& transaction);
+  // Returns the first time of that clock, by which the entries of format version 5 expire. `now` may be
+  // behind.
+  static WallTime find_clock_start(Transaction& transaction, WallTime now);
+  // Returns TrashListing::removal_time.
+  WallTime estimate_removal_time(Transaction& transaction, const TrashRecord& record);
   // Stores that clock if the stored time is old. A new leader repeats the time since.
   void save_retention_time(Transaction& transaction);
   // For TrashOrder::time of a name on this shard. It is later than the earlier results, also those of earlier
@@ -102,6 +107,7 @@ class TrashTable {
   void remove_charge(const TrashCharge& charge);
   void flush(Transaction& transaction);
   bool has_stored_clocks() const;
+  void set_removal_time(Transaction& transaction, TrashedFile& file);
 
   Shard& shard_;
   FileStore& files_;

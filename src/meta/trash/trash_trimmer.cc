@@ -31,22 +31,36 @@ bool may_purge_for_target(const TargetInfo* target, PoolId pool_id) {
          target->available_bytes <= std::max(target->capacity_bytes / kNearlyFullDivisor, 2 * kChunkSize);
 }
 
+WallTime get_removal_time(const TrashedFile& file) {
+  return file.removal_time != WallTime() ? file.removal_time : file.deletion_time;
+}
+
 // Adds the oldest files of `surveys` to `requests` until they have `byte_count` bytes, and makes each request
 // continue at its first remaining file. Returns the selected bytes.
 uint64_t select_oldest_files(std::span<const Survey> surveys, uint64_t byte_count,
                              std::span<SurveyTrashRequest> requests) {
-  std::vector<std::pair<TrashedFile, size_t>> files;
+  struct Candidate {
+    WallTime removal_time;
+    size_t survey_index = 0;
+    TrashedFile file;
+  };
+  std::vector<Candidate> candidates;
   WallTime end_time = WallTime::max();  // A shard's next page may have files from this time on.
   for (size_t index = 0; index < surveys.size(); ++index) {
-    for (const TrashedFile& file : surveys[index].oldest_files) files.emplace_back(file, index);
+    // It never decreases within a shard, so the selected files are a prefix of `oldest_files`.
+    WallTime removal_time = WallTime::min();
+    for (const TrashedFile& file : surveys[index].oldest_files) {
+      removal_time = std::max(removal_time, get_removal_time(file));
+      candidates.push_back({removal_time, index, file});
+    }
     requests[index].purged_files.clear();
     requests[index].first_file = surveys[index].next_file.value_or(TrashedFile{WallTime::max()});
-    end_time = std::min(end_time, requests[index].first_file.deletion_time);
+    end_time = std::min(end_time, std::max(removal_time, get_removal_time(requests[index].first_file)));
   }
-  std::ranges::stable_sort(files, {}, [](const auto& file) { return file.first.deletion_time; });
+  std::ranges::stable_sort(candidates, {}, &Candidate::removal_time);
   uint64_t selected_bytes = 0;
-  for (const auto& [file, index] : files) {
-    if (selected_bytes >= byte_count || file.deletion_time > end_time) break;
+  for (const auto& [removal_time, index, file] : candidates) {
+    if (selected_bytes >= byte_count || removal_time > end_time) break;
     selected_bytes += file.stored_bytes;
     requests[index].purged_files.push_back(file);
   }

@@ -266,7 +266,8 @@ for function, *arguments in ((os.fsync, descriptor), (os.write, idle_descriptor,
     check_outcome(run_program(PYTHON, "-c", source, path).split(), [b"EDQUOT", b"1"])
 
 
-@mark_known_issue("the reply to an asynchronous fsync counts as a report, although its process is killed")
+@mark_known_issue("the reply to an asynchronous fsync counts as a report, although its process is killed",
+                  is_deterministic=False)
 def test_failure_is_flagged_if_the_process_is_killed_in_a_libaio_fsync(cluster: Cluster,
                                                                        mount_point: Path) -> None:
     mount_process = mount_in_foreground(cluster, mount_point)

@@ -1,5 +1,6 @@
 """Open bugs and limits of the mount. The README and docs/limits.md list them."""
 
+import ctypes
 import errno
 import fcntl
 import os
@@ -8,8 +9,8 @@ import time
 import pytest
 from harness import wait_until
 from known_issues import check_outcome, mark_known_issue
-from mount_support import (KERNEL_VERSION, check_libc_result, expect_error, libc,
-                           mount_without_caller_access, open_descriptor, requires_root)
+from mount_support import (KERNEL_VERSION, check_libc_result, libc, mount_without_caller_access,
+                           open_descriptor, requires_root)
 from test_mount_kernel_size import RWF_NOAPPEND
 
 # A save in the background can hide an issue in one attempt, so a test repeats it with each of these files.
@@ -87,5 +88,4 @@ def test_read_of_a_discarded_append_fails(start_cluster):
         with pytest.raises(OSError, match="Input/output error"):
             wait_until(lambda: os.pread(descriptor, 100, 0) != b"record", "the background save has failed")
     finally:
-        with expect_error(errno.EDQUOT):
-            os.close(descriptor)
+        assert (libc.close(descriptor), ctypes.get_errno()) == (-1, errno.EDQUOT)

@@ -7,15 +7,25 @@ import random
 import shutil
 import subprocess
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from mount_support import Directories, expect_error, open_descriptor, run_program
+from known_issues import check_outcome, mark_known_issue
+from mount_support import (
+    Directories,
+    expect_error,
+    mount_without_caller_access,
+    open_descriptor,
+    requires_root,
+    run_program,
+)
 
 ROUND_COUNT = 30
 CALL_COUNT = 300
+WORKER_COUNT = 6
 
 
 def get_result(call: Callable[..., object], *arguments: object) -> str:
@@ -64,6 +74,78 @@ def test_directory_that_is_moved_during_its_removal_stays_usable(roots: Director
             archiver.join()
             assert result in (("ok", "ENOENT") if call == "rmdir" else ("ok",))
             assert os.listdir(descriptor) == ["result"]
+
+
+@pytest.mark.parametrize("has_entry", [False, True])
+def test_rename_to_the_same_name_keeps_its_replacement_usable(roots: Directories, has_entry: bool) -> None:
+    path, other_path = (root / "current" for root in roots)
+    next_path = other_path.with_name("next")
+    other_path.mkdir()
+    for _ in range(ROUND_COUNT):
+        next_path.mkdir()
+        if has_entry:
+            (next_path / "result").touch()
+        with open_descriptor(path.with_name("next"), os.O_RDONLY) as descriptor:
+            with repeat_in_background(lambda: os.rename(path, path)):
+                time.sleep(random.uniform(0, 0.005))
+                next_path.rename(other_path)
+            (other_path / "result").touch()
+            assert os.listdir(descriptor) == ["result"]
+        (other_path / "result").unlink()
+
+
+@pytest.mark.parametrize("has_entry", [False, True])
+def test_rename_onto_a_moving_directory_gives_no_estale(directories: Directories, has_entry: bool) -> None:
+    """Each mount has several callers, so it already has a node of the target that a retry finds."""
+    def publish_directories(worker_index: int) -> set[str]:
+        root = directories[worker_index % 2]
+        results = set()
+        for index in range(CALL_COUNT // 2):
+            source = root / f"{worker_index}-{index}"
+            (source / "result" if has_entry else source).mkdir(parents=True)
+            results.add(get_result(os.rename, source, root / "latest"))
+            results.add(get_result(os.rename, root / "latest", root / f"archived-{source.name}"))
+        return results
+
+    with ThreadPoolExecutor(WORKER_COUNT) as pool:
+        results = set().union(*pool.map(publish_directories, range(WORKER_COUNT)))
+    assert results <= ({"ok", "ENOENT", "ENOTEMPTY"} if has_entry else {"ok", "ENOENT"})
+
+
+DESCRIPTOR_CALLS = {
+    "fchdir": (os.fchdir, "ok"),
+    "fchmod": (lambda descriptor: os.fchmod(descriptor, 0o700), "ok"),
+    "fchown": (lambda descriptor: os.fchown(descriptor, os.getuid(), os.getgid()), "ok"),
+    "futimens": (os.utime, "ok"),
+    "flistxattr": (os.listxattr, "ENOENT"),
+    "fgetxattr": (lambda descriptor: os.getxattr(descriptor, "user.name"), "ENOENT"),
+    "fsetxattr": (lambda descriptor: os.setxattr(descriptor, "user.name", b"value"), "ENOENT"),
+    "fremovexattr": (lambda descriptor: os.removexattr(descriptor, "user.name"), "ENOENT"),
+}
+
+
+@pytest.mark.parametrize("name", DESCRIPTOR_CALLS)
+def test_descriptor_of_a_removed_directory_is_usable_after_a_stat(roots: Directories, name: str) -> None:
+    call, expected_result = DESCRIPTOR_CALLS[name]
+    path = roots[0] / "directory"
+    path.mkdir()
+    with contextlib.chdir("/"), open_descriptor(path, os.O_RDONLY) as descriptor:
+        path.stat()
+        run_program("rmdir", path)
+        assert get_result(call, descriptor) == expected_result
+
+
+@requires_root
+@mark_known_issue("without access to the caller, a call on a removed directory can give ESTALE")
+def test_uninspectable_caller_uses_the_descriptor_of_a_removed_directory(shared_cluster, directories,
+                                                                         tmp_path):
+    with mount_without_caller_access(shared_cluster, tmp_path / "mount") as mount_point:
+        path = mount_point / directories[0].name / "directory"
+        path.mkdir()
+        with open_descriptor(path, os.O_RDONLY) as descriptor:
+            path.stat()
+            run_program("rmdir", path)
+            check_outcome(get_result(os.fchmod, descriptor, 0o700), "ok")
 
 
 NAME_CALLS = {

@@ -76,5 +76,48 @@ SIMULATION_TEST_F(PermissionRestore, RestrictsAllPartitionsOfADirectory) {
   co_await expect_consistency();
 }
 
+SIMULATION_TEST_F(PermissionRestore, LaterOwnerGetsNoRemovedPrivateContents) {
+  struct OwnerCase {
+    std::string name;
+    uint32_t mode = 0;
+    bool is_truncated = false;
+    uint32_t expected_user_id = 0;
+    InodeId inode_id{};
+  };
+  std::vector<OwnerCase> cases{{"private-directory", 0700, false, 0},
+                               {"public-directory", 0755, false, 7},
+                               {"private-truncated", 0600, true, 0},
+                               {"private-unchanged", 0600, false, 7},
+                               {"public-truncated", 0644, true, 7}};
+  co_await start_cluster();
+  for (OwnerCase& owner_case : cases) {
+    if (owner_case.name.ends_with("directory")) {
+      CO_ASSERT_ASSIGN(const InodeReply directory, co_await client->get_namespace().make_directory(
+                                                       {}, kRootInode, owner_case.name, 0755));
+      owner_case.inode_id = directory.attributes.inode_id;
+    } else {
+      CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/" + owner_case.name, "secret"));
+      owner_case.inode_id = file.inode_id;
+    }
+    CO_ASSERT_OK(
+        co_await client->set_attributes({}, owner_case.inode_id, {.mode = owner_case.mode, .user_id = 5}));
+  }
+  co_await back_up("/backups/1");
+  for (const OwnerCase& owner_case : cases) {
+    if (owner_case.is_truncated)
+      CO_ASSERT_OK(co_await client->set_attributes({}, owner_case.inode_id, {.size = 0}));
+    CO_ASSERT_OK(co_await client->set_attributes({}, owner_case.inode_id, {.user_id = 7}));
+  }
+  co_await sleep_for(2s);
+  co_await restore({"/backups/1"});
+  for (const OwnerCase& owner_case : cases) {
+    CO_ASSERT_ASSIGN(const InodeReply restored,
+                     co_await client->get_namespace().get_inode({}, owner_case.inode_id));
+    EXPECT_EQ(restored.attributes.user_id, owner_case.expected_user_id) << owner_case.name;
+  }
+  EXPECT_THAT(co_await list_changes("/backups/1"),
+              testing::Contains(testing::HasSubstr("/private-directory 700 7:0")));
+}
+
 }  // namespace
 }  // namespace ridge

@@ -1,6 +1,7 @@
 // The first metadata node returns with a disk from before the cluster grew.
 
 #include "client/client.h"
+#include "support/restored_cluster.h"
 #include "unit/node/cluster_fixture.h"
 
 namespace ridge {
@@ -9,6 +10,76 @@ namespace {
 struct OldSoleVoter : ClusterFixture {
   Task<Result<std::unique_ptr<Client>>> connect_client() {
     return Client::connect({.connection = cluster->get_connection_options()});
+  }
+
+  // While the old disk leads, its root group refuses the other nodes. Their supervisors start them again.
+  Task<> restart_refused_nodes() {
+    for (int round = 0; round < 20; ++round) {
+      co_await sleep_for(5s);
+      for (const std::string& name : cluster->get_meta_names()) {
+        if (cluster->take_exit_error(name)) cluster->start_node(name);
+      }
+    }
+  }
+
+  // The files are too large to be stored in the metadata.
+  static Task<Status> put_files(Client& client, char letter) {
+    for (int index = 0; index < 8; ++index) {
+      const std::string path = fmt::format("/{}{}", letter, index);
+      RIDGE_CO_TRY(co_await client.put_file({}, path, Bytes::take_string(std::string(200'000, letter))));
+    }
+    co_return {};
+  }
+
+  Task<> expect_files(char letter) {
+    CO_ASSERT_ASSIGN(const auto client, co_await connect_client());
+    for (int index = 0; index < 8; ++index) {
+      CO_ASSERT_ASSIGN(const FileContents file,
+                       co_await client->get_file({}, fmt::format("/{}{}", letter, index)));
+      EXPECT_TRUE(file.data.to_string() == std::string(200'000, letter));
+    }
+  }
+
+  // No `meta` list has the new nodes, so the old disk serves for two minutes after a power cut.
+  Task<> serve_from_old_disk(bool has_open_grant) {
+    CO_ASSERT_OK(co_await start_cluster({.meta_count = 1, .has_trash = true}));
+    CO_ASSERT_ASSIGN(auto client, co_await connect_client());
+    if (has_open_grant) CO_ASSERT_OK(co_await put_files(*client, 'a'));
+    SimulatedHost& host = cluster->get_host("meta-0");
+    const DiskSnapshot old_disk = host.get_disk().take_snapshot("/data");
+    for (const char* name : {"meta-1", "meta-2"}) cluster->start_node(name);
+    CO_ASSERT_OK(co_await put_files(*client, 'b'));
+    co_await sleep_for(20s);
+    CO_ASSERT_OK(co_await cluster->wait_until_ready());
+    client.reset();
+
+    for (const std::string& name : cluster->get_meta_names()) cluster->get_host(name).crash();
+    for (const std::string& name : cluster->get_storage_names()) cluster->get_host(name).crash();
+    host.get_disk().restore_snapshot(old_disk);
+    for (const std::string& name : cluster->get_storage_names()) cluster->start_node(name);
+    for (const char letter : {'c', 'd'}) {
+      host.crash();
+      cluster->start_node("meta-0");
+      CO_ASSERT_ASSIGN(client, co_await connect_client());
+      CO_ASSERT_OK(co_await put_files(*client, letter));
+      client.reset();
+      co_await sleep_for(1min);
+    }
+    for (const std::string& name : cluster->get_meta_names()) cluster->start_node(name);
+    co_await restart_refused_nodes();
+    CO_ASSERT_OK(co_await cluster->wait_until_ready());
+    co_await expect_files('b');
+  }
+
+  // Makes meta-0 the sole voter of each group, and saves the files 'a'. The other two nodes are down.
+  Task<> override_groups() {
+    CO_ASSERT_OK(co_await start_cluster({.thread_count = 1, .has_trash = true}));
+    for (const char* name : {"meta-1", "meta-2"}) cluster->get_host(name).crash();
+    co_await sleep_for(3s);
+    for (uint32_t id = 0; id <= get_map().get_shard_count(); ++id)
+      CO_ASSERT_OK(co_await force_sole_voter(*cluster, "meta-0", ShardId{id}));
+    CO_ASSERT_ASSIGN(const auto client, co_await connect_client());
+    CO_ASSERT_OK(co_await put_files(*client, 'a'));
   }
 
   // `old_disk_lead` is the time from the start of meta-0 to that of the other nodes.
@@ -38,13 +109,10 @@ struct OldSoleVoter : ClusterFixture {
     cluster->start_node("meta-0");
     co_await sleep_for(old_disk_lead);
     for (const std::string& name : names) cluster->start_node(name);
-    // While it leads, its root group refuses the others. Their supervisors start them again.
-    for (int round = 0; round < 20; ++round) {
-      co_await sleep_for(5s);
-      for (const std::string& name : names) {
-        if (!is_growth_configured && cluster->take_exit_error(name)) cluster->start_node(name);
-      }
-    }
+    if (is_growth_configured)
+      co_await sleep_for(100s);
+    else
+      co_await restart_refused_nodes();
     CO_ASSERT_OK(co_await cluster->wait_until_ready());
     CO_ASSERT_ASSIGN(client, co_await connect_client());
     for (int index = 0; index < 8; ++index) {
@@ -63,6 +131,22 @@ SIMULATION_TEST_F(OldSoleVoter, LeavesGroupsThatHaveMovedAway) {
 SIMULATION_TEST_F(OldSoleVoter, YieldsToAClusterOfSevenNodes) { co_await restart_with_old_disk(7, true, 0s); }
 
 SIMULATION_TEST_F(OldSoleVoter, YieldsAfterItHasLed) { co_await restart_with_old_disk(3, false, 10s); }
+
+SIMULATION_TEST_F(OldSoleVoter, DISABLED_KeepsTheBlobsOfLaterGrants) { co_await serve_from_old_disk(false); }
+
+SIMULATION_TEST_F(OldSoleVoter, DISABLED_KeepsTheLaterBlobsOfItsOpenGrants) {
+  co_await serve_from_old_disk(true);
+}
+
+SIMULATION_TEST_F(OldSoleVoter, RestartedSurvivorReplacesTheDiscardedHistory) {
+  co_await override_groups();
+  cluster->get_host("meta-0").crash();
+  cluster->start_node("meta-0");
+  co_await sleep_for(10s);
+  for (const char* name : {"meta-1", "meta-2"}) cluster->start_node(name);
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  co_await expect_files('a');
+}
 
 }  // namespace
 }  // namespace ridge

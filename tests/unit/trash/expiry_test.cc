@@ -82,5 +82,16 @@ SIMULATION_TEST_F(TrashExpiry, ScanErasesTheKeysThatBelongToNoEntry) {
   EXPECT_THAT(list_inconsistencies(), testing::ElementsAre(testing::HasSubstr("expiry key")));
 }
 
+SIMULATION_TEST_F(TrashExpiry, RetentionClockStartsNoEarlierThanTheFirstEntry) {
+  TrashRecord record = make_record("first");
+  const WallTime first_time = record.id.deletion_time = WallTime(2000h);
+  put_record(record);
+  record.id.deletion_time += 1000h;
+  put_record(record);
+  EXPECT_EQ(TrashTable::find_clock_start(store, first_time - 1000h), first_time);
+  EXPECT_EQ(TrashTable::find_clock_start(store, first_time + 1s), first_time + 1s);
+  co_return;
+}
+
 }  // namespace
 }  // namespace ridge

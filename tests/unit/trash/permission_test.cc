@@ -84,6 +84,18 @@ SIMULATION_TEST_F(TrashPermissions, OnlyTheOwnerRestoresAFileThatHasAnotherNameO
   EXPECT_OK(co_await apply_action(TrashAction::kRestore, kFileOwner));
 }
 
+SIMULATION_TEST_F(TrashPermissions, ChangeAfterABackwardClockJumpCounts) {
+  CO_ASSERT_OK(co_await create_file(0777, 0644));
+  CO_ASSERT_OK(co_await client->get_namespace().link({}, file_id, kRootInode, "other"));
+  jump_wall_clocks(1h);
+  CO_ASSERT_OK(co_await remove_file());
+  jump_wall_clocks(-1h);
+  CO_ASSERT_OK(co_await client->set_attributes({}, file_id, {.size = 1}));
+  CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "other"));
+  co_await sleep_for(1min);
+  EXPECT_ERROR(co_await apply_action(TrashAction::kRestore, kDirectoryOwner), ErrorCode::kRefused);
+}
+
 SIMULATION_TEST_F(TrashPermissions, OnlyTheOwnerRestoresAnOpenFile) {
   CO_ASSERT_OK(co_await create_file(0777, 0644));
   {

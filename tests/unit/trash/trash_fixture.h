@@ -8,6 +8,14 @@ namespace ridge {
 // A cluster with the default trash, and a client with an admin key.
 class TrashFixture {
  public:
+  explicit TrashFixture(SimulatedClusterOptions options = {.has_trash = true})
+      : cluster(get_simulator(), std::move(options)) {}
+
+  void jump_wall_clocks(Duration offset) {
+    for (const std::string& name : cluster.get_meta_names())
+      cluster.get_host(name).get_clock().jump_wall_time(offset);
+  }
+
   Task<Status> start() {
     RIDGE_CO_TRY(co_await cluster.start());
     RIDGE_CO_ASSIGN(client, co_await Client::connect({.connection = cluster.get_connection_options()}));
@@ -21,7 +29,7 @@ class TrashFixture {
     co_return std::move(page.entries);
   }
 
-  SimulatedCluster cluster{get_simulator(), {.has_trash = true}};
+  SimulatedCluster cluster;
   std::unique_ptr<Client> client;
 };
 

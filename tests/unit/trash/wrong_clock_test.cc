@@ -5,12 +5,17 @@
 namespace ridge {
 namespace {
 
+Task<bool> expect_success(const std::string& /*path*/, const TrashListing* /*entry*/, Status status) {
+  EXPECT_OK(status);
+  co_return true;
+}
+
 class WrongClock : public TrashFixture {
  protected:
-  void jump_wall_clocks(Duration offset) {
-    for (const std::string& name : cluster.get_meta_names())
-      cluster.get_host(name).get_clock().jump_wall_time(offset);
-  }
+  WrongClock()
+      : TrashFixture({.meta = {.shard = {.partition_entry_count = 20}},
+                      .target = {.capacity_bytes = 256 * kMiB},
+                      .has_trash = true}) {}
 
   Task<> restart_metadata_nodes() {
     for (const std::string& name : cluster.get_meta_names()) cluster.get_host(name).crash();
@@ -23,9 +28,10 @@ class WrongClock : public TrashFixture {
         get_shard_id(kRootInode), SetTrashRetentionRequest{{}, kRootInode, retention}));
   }
 
-  Task<> create_and_remove_file(std::string contents) const {
-    CO_ASSERT_OK(co_await client->put_file({}, "/file", Bytes::take_string(std::move(contents))));
-    CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "file"));
+  Task<> create_and_remove_file(std::string contents, InodeId directory_id = kRootInode) const {
+    CO_ASSERT_OK(
+        co_await client->put_file({}, Link{directory_id, "file"}, Bytes::take_string(std::move(contents))));
+    CO_ASSERT_OK(co_await client->get_namespace().unlink({}, directory_id, "file"));
   }
 
   // Returns the sizes of the root directory's unexpired entries. The versions of a name are newest first.
@@ -77,6 +83,53 @@ SIMULATION_TEST_F(WrongClock, RetentionContinuesAcrossRestarts) {
   EXPECT_THAT(co_await list_entry_sizes(), testing::IsEmpty());
 }
 
+SIMULATION_TEST_F(WrongClock, RetentionEndsDespiteFrequentRestarts) {
+  CO_ASSERT_OK(co_await start());
+  co_await set_retention(3min);
+  co_await create_and_remove_file("a");
+  for (int index = 0; index < 4; ++index) {
+    co_await sleep_for(2min);
+    co_await restart_metadata_nodes();
+  }
+  EXPECT_THAT(co_await list_entry_sizes(), testing::IsEmpty());
+}
+
+SIMULATION_TEST_F(WrongClock, SinceSelectsOnlyRecentEntriesAfterAClockWasAhead) {
+  CO_ASSERT_OK(co_await start());
+  jump_wall_clocks(1000h);
+  co_await create_and_remove_file("a");
+  jump_wall_clocks(-1000h);
+  co_await create_and_remove_file("bb");
+  co_await sleep_for(5min);
+  co_await restart_metadata_nodes();
+  co_await create_and_remove_file("ccc");
+  const TrashReader reader(*client, {.first_deletion_time = get_runtime().get_wall_time() - 1min});
+  CO_ASSERT_ASSIGN(const std::vector<TrashListing> entries, co_await list_entries(kRootInode));
+  CO_ASSERT_TRUE(entries.size() == 3);
+  for (const TrashListing& entry : entries)
+    EXPECT_EQ(reader.is_selected(entry), entry.size == 3) << entry.size;
+}
+
+SIMULATION_TEST_F(WrongClock, TrimPurgesTheOldestFileAfterAClockWasAhead) {
+  CO_ASSERT_OK(co_await start());
+  InodeId directory_id = kRootInode;
+  for (int index = 0; get_shard_id(directory_id) == get_shard_id(kRootInode); ++index) {
+    CO_ASSERT_ASSIGN(const InodeReply directory, co_await client->get_namespace().make_directory(
+                                                     {}, kRootInode, std::to_string(index), 0755));
+    directory_id = directory.attributes.inode_id;
+  }
+  const std::string contents(8 * kMiB, 'a');
+  jump_wall_clocks(1000h);
+  co_await create_and_remove_file(contents);
+  jump_wall_clocks(-1000h);
+  for (size_t file_count = 1; !(co_await list_entry_sizes()).empty(); ++file_count) {
+    co_await create_and_remove_file(contents, directory_id);
+    co_await sleep_for(5s);
+    CO_ASSERT_ASSIGN(const std::vector<TrashListing> entries, co_await list_entries(directory_id));
+    CO_ASSERT_TRUE(entries.size() == file_count);
+  }
+}
+
 SIMULATION_TEST_F(WrongClock, VersionsStayInOrderAfterBackwardJumps) {
   CO_ASSERT_OK(co_await start());
   co_await create_and_remove_file("a");
@@ -86,6 +139,51 @@ SIMULATION_TEST_F(WrongClock, VersionsStayInOrderAfterBackwardJumps) {
   co_await restart_metadata_nodes();
   co_await create_and_remove_file("ccc");
   EXPECT_THAT(co_await list_entry_sizes(), testing::ElementsAre(3, 2, 1));
+}
+
+SIMULATION_TEST_F(WrongClock, RestoreTakesTheNewestVersionFromDirectoriesOnDifferentShards) {
+  CO_ASSERT_OK(co_await start());
+  NamespaceClient& names = client->get_namespace();
+  CO_ASSERT_ASSIGN(const InodeReply first, co_await names.make_directory({}, kRootInode, "directory", 0755));
+  InodeId directory_id = first.attributes.inode_id;
+  jump_wall_clocks(1000h);
+  co_await create_and_remove_file("a", directory_id);
+  jump_wall_clocks(-1000h);
+  co_await create_and_remove_file("bb", directory_id);
+  while (get_shard_id(directory_id) == get_shard_id(first.attributes.inode_id)) {
+    CO_ASSERT_OK(co_await names.remove_directory({}, kRootInode, "directory"));
+    CO_ASSERT_ASSIGN(const InodeReply next, co_await names.make_directory({}, kRootInode, "directory", 0755));
+    directory_id = next.attributes.inode_id;
+  }
+  co_await sleep_for(10s);
+  co_await create_and_remove_file("ccc", directory_id);
+  CO_ASSERT_OK(co_await walk_trash(*client, "/directory/file",
+                                   {.action = TrashAction::kRestore, .report_result = expect_success}));
+  CO_ASSERT_ASSIGN(const FileContents contents, co_await client->get_file({}, "/directory/file"));
+  EXPECT_EQ(contents.data.to_string(), "ccc");
+}
+
+// A known issue. CMakeLists.txt runs it, and expects its failure.
+SIMULATION_TEST_F(WrongClock, DISABLED_VersionsStayInOrderAcrossAPartitioning) {
+  constexpr int kNameCount = 8;
+  CO_ASSERT_OK(co_await start());
+  jump_wall_clocks(1000h);
+  co_await create_and_remove_file("a");
+  jump_wall_clocks(-1000h);
+  for (const char* contents : {"a", "bb"}) {
+    for (int index = 0; index < kNameCount; ++index) {
+      const Link link{kRootInode, std::to_string(index)};
+      CO_ASSERT_OK(co_await client->put_file({}, link, Bytes::copy_from(contents)));
+      CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, link.name));
+    }
+    for (int index = 0; index < 40; ++index)
+      CO_ASSERT_OK(co_await client->put_file({}, fmt::format("/filler-{}-{}", contents, index), Bytes()));
+    co_await sleep_for(10s);
+  }
+  const std::vector<uint64_t> sizes = co_await list_entry_sizes();
+  CO_ASSERT_TRUE(sizes.size() == 2 * kNameCount + 1);
+  for (size_t index = 0; index < kNameCount; ++index)
+    EXPECT_EQ(sizes[2 * index], 2) << "the older version is first";
 }
 
 SIMULATION_TEST_F(WrongClock, WriteCorrectsTimesThatAreInTheFuture) {
