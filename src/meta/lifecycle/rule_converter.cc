@@ -2,6 +2,7 @@
 
 #include "base/simulation_hooks.h"
 #include "cluster/trash_space.h"
+#include "layout/health.h"
 #include "layout/media.h"
 #include "layout/pools.h"
 #include "layout/writable_space.h"
@@ -18,8 +19,10 @@ constexpr uint64_t kMaxWindowFileCount = 128;
 constexpr uint64_t kMaxWindowBytes = kGiB;
 constexpr uint64_t kWindowPermitCount = kMaxWindowFileCount * 1024;
 constexpr Duration kTrashSizeLifetime = 1s;
-// A file that resync has parked for this long counts as failing.
+// A file that resync has parked for this long counts as failing, and leaves the window.
 constexpr Duration kStallTimeout = 5s;
+// Resync finds the unavailable bytes of later chunks.
+constexpr size_t kMaxCheckedChunkCount = 256;
 // The units of a smaller file each cost a seek for little data, and an entry in their target's index.
 constexpr uint64_t kMinRotatingFileSize = 2 * kMiB;
 
@@ -101,6 +104,15 @@ Result<Inode> RuleConverter::load_file(InodeId inode_id, Generation generation) 
   return inode;
 }
 
+Status RuleConverter::check_sources(const Inode& inode) {
+  const BackgroundTransaction transaction(shard_.get_leadership());
+  for (const Chunk& chunk : services_.files.list_chunks(*transaction, inode, kMaxCheckedChunkCount)) {
+    if (!assess_chunk(inode.contents.layout, chunk, shard_.get_map()).unavailable_ranges.empty())
+      return make_error(ErrorCode::kUnreachable, "a server that chunk {} needs is down", chunk.index);
+  }
+  return {};
+}
+
 Task<uint64_t> RuleConverter::get_trash_bytes(PoolId pool_id) {
   const Semaphore::Permit permit = co_await trash_mutex_.acquire();
   if (get_time() >= trash_sizes_[pool_id].end_time) {
@@ -148,7 +160,7 @@ Task<Result<uint64_t>> RuleConverter::check_space(FileLayout layout, ConversionP
 
 Task<Status> RuleConverter::convert_file(InodeId inode_id, Generation generation, Link link,
                                          std::vector<PathStep> path, LifecycleRule rule,
-                                         std::function<bool()> is_current, StallObserver observer) {
+                                         std::function<bool()> is_current) {
   // The author needs no search permission, so the request is root's, and `check_step` checks the owner.
   RequestHeader header;
   if (!RIDGE_IS_BUG_PLANTED("release-ignores-rule")) header.credentials.assumed_path = path;
@@ -176,15 +188,17 @@ Task<Status> RuleConverter::convert_file(InodeId inode_id, Generation generation
     const Status resync_status = check_resync(inode, shard_.get_connection().get_settings().is_resync_paused);
     // The file may lack space only in the pool that it is about to leave.
     if (!is_removal && !resync_status.has_error_code(ErrorCode::kNoSpace)) RIDGE_CO_TRY(resync_status);
+    if (!is_removal) RIDGE_CO_TRY(check_sources(inode));
+    const bool is_ready = !is_removal || is_file_synchronized(layout);
+    // A file that has stalled does not return to the window before its resync continues.
+    if (!is_ready && !permit) RIDGE_CO_TRY(resync_status);
     RIDGE_CO_ASSIGN(const uint64_t permit_count, co_await check_space(layout, plan));
     if (!permit) {
       permit = co_await window_.acquire(permit_count);
       stall_time = get_time() + kStallTimeout;
       continue;
     }
-    // The file stays in the window while it waits, so a stalled resync stops the further additions.
     Status status = resync_status;
-    const bool is_ready = !is_removal || is_file_synchronized(layout);
     if (is_ready) {
       // The deciding transaction refuses a removal unless all other mirrors are in sync and readable.
       step.expected_mirrors = get_mirror_set(layout);
@@ -192,10 +206,7 @@ Task<Status> RuleConverter::convert_file(InodeId inode_id, Generation generation
       status = co_await services_.files.change_mirrors({header, inode_id, step}, check_step);
     }
     if (!is_ready || status.has_error_code(ErrorCode::kBusy)) {
-      if (!status && get_time() >= stall_time) {
-        observer(status.error());
-        stall_time = TimePoint::max();
-      }
+      if (get_time() >= stall_time) RIDGE_CO_TRY(status);
       co_await backoff.wait();
       continue;
     }

@@ -16,16 +16,14 @@ Result<ConversionPlan> plan_rule_conversion(const FileLayout& layout, const Life
 // to background resync, and never delays a writer.
 class RuleConverter {
  public:
-  // Receives each cause for which a conversion waits.
-  using StallObserver = std::function<void(const Error&)>;
-
   explicit RuleConverter(Namespace& services);
 
   // Waits for its turn, and for resync. `path` leads to `link.directory_id`. Returns kInterrupted if the file
   // is changed or loses `link`, or if `is_current` fails, and kStalePath if `path` changes. The transaction
-  // of each step checks `link`, `path` and `is_current`. The mirrors that it has added then stay.
+  // of each step checks `link`, `path` and `is_current`. It returns the cause of a stall too, so that other
+  // files get its turn. After any error, the mirrors that it has added stay.
   Task<Status> convert_file(InodeId inode_id, Generation generation, Link link, std::vector<PathStep> path,
-                            LifecycleRule rule, std::function<bool()> is_current, StallObserver observer);
+                            LifecycleRule rule, std::function<bool()> is_current);
 
  private:
   struct TrashSize {
@@ -34,6 +32,8 @@ class RuleConverter {
   };
 
   Result<Inode> load_file(InodeId inode_id, Generation generation);
+  // Fails if resync could not read some bytes of the file now.
+  Status check_sources(const Inode& inode);
   // Returns the permits of `window_` that the additions of `plan` need, or why they must not start.
   Task<Result<uint64_t>> check_space(FileLayout layout, ConversionPlan plan);
   Task<uint64_t> get_trash_bytes(PoolId pool_id);

@@ -297,10 +297,9 @@ Task<> RuleScheduler::run_action(LifecycleQueue queue, DueAction action) {
     const LifecycleRule* rule = resolver_.find_rule(action.path);
     return rule != nullptr && encode(*rule) == encoded_rule;
   };
-  const auto report_failure = [&](const Error& error) { set_failure(action, "converted", error); };
-  const Status status = co_await converter_.convert_file(
-      action.inode_id, action.generation, action.link, action.path, action.rule, is_current, report_failure);
-  if (!status && !is_transient_failure(status.error().code)) report_failure(status.error());
+  const Status status = co_await converter_.convert_file(action.inode_id, action.generation, action.link,
+                                                         action.path, action.rule, is_current);
+  if (!status && !is_transient_failure(status.error().code)) set_failure(action, "converted", status.error());
 }
 
 }  // namespace ridge
