@@ -1,5 +1,7 @@
 #include "client/read_ahead.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/units.h"
@@ -121,11 +123,15 @@ bool ReadAhead::start_prefetch(Prefetches& prefetches, ByteRange range) {
 
 Task<> ReadAhead::run_prefetch(Prefetch& prefetch, ByteRange range) {
   prefetch.permit = co_await budget_.acquire(range.size());
+  ++loading_count_;
+  const absl::Cleanup finish_load = [this] { --loading_count_; };
   co_await load_range_(range);
 }
 
 Task<> ReadAhead::release_budget_when_idle() {
-  while (get_time() < last_read_time_ + kIdleTimeout) co_await sleep_until(last_read_time_ + kIdleTimeout);
+  // A cancelled prefetch would still be sent, and a reader that is only waiting for it would ask again.
+  while (get_time() < last_read_time_ + kIdleTimeout || loading_count_ > 0)
+    co_await sleep_until(std::max(last_read_time_ + kIdleTimeout, get_time() + kIdleTimeout / 4));
   streams_.clear();
   stride_prefetches_.clear();
   block_prefetches_.clear();

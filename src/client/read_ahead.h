@@ -58,6 +58,7 @@ class ReadAhead {
   Semaphore& budget_;
   const uint64_t cache_bytes_;
   const Loader load_range_;
+  size_t loading_count_ = 0;  // The prefetches in progress.
 
   std::list<Stream> streams_;  // Most recently used first.
 

@@ -51,6 +51,23 @@ SIMULATION_TEST_F(ReadAheadTest, LateStreamGetsPartOfTheBudget) {
   co_return;
 }
 
+SIMULATION_TEST(SlowReadAhead, FinishesThePrefetchesOfAWaitingReader) {
+  Semaphore budget(kBudgetBytes);
+  int unfinished_count = 0;
+  const auto load_slowly = [&](ByteRange /*range*/) -> Task<> {
+    ++unfinished_count;
+    co_await sleep_for(20s);
+    --unfinished_count;
+  };
+  ReadAhead read_ahead(budget, kCacheBytes, std::ref(load_slowly));
+  read_ahead.record_read({0, kMiB}, kGiB);
+  co_await sleep_for(1s);
+  EXPECT_GT(unfinished_count, 0);
+  co_await sleep_for(1min);
+  EXPECT_EQ(unfinished_count, 0);
+  EXPECT_EQ(budget.get_available_count(), kBudgetBytes);
+}
+
 SIMULATION_TEST_F(ReadAheadTest, LoadsOnlyTheRangesOfALongStride) {
   co_await run_reads(16 * kGiB, [](uint64_t index) { return index * 4'147'200; });
   EXPECT_LT(miss_count, 5);
