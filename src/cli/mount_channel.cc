@@ -86,9 +86,10 @@ Task<Result<ReceivedMessage>> MountChannel::forward_call(Address address, Route 
                                            .message = RelayedMessage::wrap_message(std::move(request)),
                                            .timeout = options.timeout,
                                            .silence_timeout = options.silence_timeout};
+  const Duration timeout = is_blob_transfer(method) ? kMountSilenceTimeout : options.timeout;
   const Result<RelayedMessage> reply = co_await client_->call(
       {channel_.socket_name}, kNodeRoute, forward_request,
-      {.timeout = std::min<Duration>(options.timeout, kMountSilenceTimeout) + kForwardingTimeout,
+      {.timeout = std::min<Duration>(timeout, kMountSilenceTimeout) + kForwardingTimeout,
        .silence_timeout = kMountSilenceTimeout});
   if (reply) co_return reply->unwrap_message();
   // A channel has only one connection, so a retry cannot succeed.

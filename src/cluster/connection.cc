@@ -79,7 +79,7 @@ class ClusterConnection::Implementation {
                            shard_id, map_->get_shard_count());
     }
     LeaderLocator& locator = get_locator(shard_id);
-    const Duration end_time = clock_.get_running_time() + timeout;
+    Duration end_time = clock_.get_running_time() + timeout;
     const auto get_remaining_time = [&] { return end_time - clock_.get_running_time(); };
     std::optional<Address> silent_leader;
     std::optional<Error> busy_error;  // Of the last attempt, if the leader was working on it.
@@ -101,6 +101,10 @@ class ClusterConnection::Implementation {
         call_options.silence_timeout = extend_silence_timeout(call_options.silence_timeout);
       call_options.timeout = std::max<Duration>(get_remaining_time(), 1s);
       const TimePoint start_time = get_time();
+      const Duration previous_remaining_time = get_remaining_time();
+      TimePoint progress_time = start_time;
+      call_options.is_extended_by_progress = !is_long_poll;
+      call_options.progress_time = &progress_time;
       std::optional<Result<ReceivedMessage>> result = co_await locator.run_call(
           leader, router_.call_node(leader, get_route(shard_id), method, request, call_options),
           is_long_poll ? std::nullopt : std::optional(latencies_.get_overdue_age()));
@@ -111,6 +115,7 @@ class ClusterConnection::Implementation {
       Result<ReceivedMessage>& reply = *result;
       if (reply && !is_long_poll) latencies_.record_latency(get_time() - start_time);
       if (reply) co_return std::move(reply);
+      end_time += std::min(progress_time - start_time, previous_remaining_time - get_remaining_time());
       if (reply.has_error_code(ErrorCode::kUnreachable)) {
         silent_leader = leader;
         if (locator.get_leader() == leader) forget_leaders_on_node(leader);

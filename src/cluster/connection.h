@@ -55,7 +55,7 @@ class ClusterConnection {
 
   // Sends the request to the shard's leader. After kNotLeader, kBusy or a transport error it sends the same
   // bytes again, until `shard_timeout` has passed, so the request must be idempotent or carry a sequence
-  // number.
+  // number. The wait behind requests that make progress does not count.
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> call_shard(ShardId shard_id, const Request& request) {
     return RpcClient::decode_reply<typename Request::Reply>(
@@ -67,7 +67,7 @@ class ClusterConnection {
   // kUnreachable.
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> call_target(TargetId target_id, const Request& request,
-                                                    CallOptions options = {}) {
+                                                    CallOptions options = {.is_extended_by_progress = true}) {
     return RpcClient::decode_reply<typename Request::Reply>(
         call_target_encoded(target_id, Request::kMethod, encode_message(request), options));
   }

@@ -4,6 +4,7 @@
 // kNodeRoute. Each has the result of the request that it carries, and is as safe to retry.
 
 #include "protocol/relay_messages.h"
+#include "protocol/storage_messages.h"
 
 namespace ridge {
 
@@ -23,6 +24,11 @@ struct ForwardCallRequest {
   Duration timeout{};
   Duration silence_timeout{};
 };
+
+// True if progress extends the timeout of the mount's call, so that the command cannot know its duration.
+constexpr bool is_blob_transfer(MethodId method) {
+  return method == PutBlobRequest::kMethod || method == ReadBlobRequest::kMethod;
+}
 
 // Returns the id of the key under which the mount's key `key_id` calls as `user_id`, so that users share no
 // session, capability, job or limit. Given that id, it returns the mount's.

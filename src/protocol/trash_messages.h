@@ -124,10 +124,13 @@ struct TrimTrashRequest {
   struct Reply {
     uint64_t stored_bytes = 0;    // Of the pool's trash, without `full_target_ids`.
     bool may_gain_space = false;  // A purge may still free space on `full_target_ids`.
+    // With `full_target_ids`, since format version 6. The last round of purges whose deletions have ended.
+    uint64_t round_id = 0;
   };
 
   PoolId pool_id{};
   std::vector<TargetId> full_target_ids;  // Each could take a blob of a waiting writer if it had space.
+  uint64_t known_round_id = 0;  // From a reply that the writer had before the attempt that found them full.
 };
 
 struct TrashedFile {
@@ -154,6 +157,15 @@ struct SurveyTrashRequest {
   TrashedFile first_file;
   // If it is not empty, the reply has only the files with blobs on these targets, and their bytes there.
   std::vector<TargetId> target_ids;
+};
+
+// Replies once the targets that are up have deleted the blobs of the files that the shard has purged, or
+// after kMaxWait. Since format version 6. Safe to retry.
+struct WaitForDeletionsRequest {
+  static constexpr MethodId kMethod = 567;
+  static constexpr Role kMinimumRole = Role::kServer;
+  static constexpr Duration kMaxWait = 10s;
+  using Reply = EmptyReply;
 };
 
 // Calls TrashTable::mark_enabled(). Safe to retry.

@@ -43,7 +43,9 @@ class RpcClient::Implementation {
     }
     std::shared_ptr<ClientConnection> connection = find_connection(address);
     if (!connection && connections_.size() >= get_connection_limit()) {
-      if (!co_await wait_for_capacity(address, get_deadline(options.timeout))) {
+      // A retired connection closes once its calls have ended, and each of those has a timeout.
+      const Duration timeout = options.is_extended_by_progress ? Duration::max() : options.timeout;
+      if (!co_await wait_for_capacity(address, get_deadline(timeout))) {
         co_return make_error(ErrorCode::kTimeout,
                              "{}: all {} connections stayed busy for {:g} s; raise the descriptor limit",
                              format_address(address), connections_.size(), to_seconds(options.timeout));

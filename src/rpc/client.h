@@ -27,6 +27,11 @@ struct CallOptions {
   // The call fails with kUnreachable once the peer has sent nothing, not even a reply to a ping, for this
   // time. So a paused or partitioned peer is detected quickly, and a busy one is waited for.
   Duration silence_timeout = 2s;
+  // Makes `timeout` count only the time since the last progress of the call, or of the requests that it waits
+  // behind (docs/formats/wire.md). Leave it off for a long poll, and if a late result is useless.
+  bool is_extended_by_progress = false;
+  // If set, such a call stores the time of that progress here, unless there was none.
+  TimePoint* progress_time = nullptr;
 };
 
 // Sends requests over pooled, authenticated connections, one for each address. All requests that are issued

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "rpc/send_gate.h"
+#include "rpc/server.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
@@ -11,6 +12,16 @@ namespace {
 // Silence is counted in intervals, not read from the clock, so a pause of this process counts as only one.
 constexpr int kSilentIntervalCount = 4;
 constexpr size_t kMaxBatchBytes = kMiB;
+// After this time without progress, a call asks for a Pong, also if the connection is not silent.
+constexpr Duration kProgressQueryInterval = 2s;
+// Exceeds what a server and the sockets can queue ahead of a reply that is ready.
+constexpr uint64_t kMaxOvertakingReplyBytes = 2 * ServerLimits().unsent_reply_bytes + 16 * kMiB;
+
+// False if the server has done no work for the call, which its caller may repeat.
+bool is_final_result(const Result<ReceivedMessage>& result) {
+  return !result.has_error_code(ErrorCode::kBusy) && !result.has_error_code(ErrorCode::kTimeout) &&
+         !result.has_error_code(ErrorCode::kNotLeader) && !result.has_error_code(ErrorCode::kUnreachable);
+}
 
 }  // namespace
 
@@ -24,10 +35,12 @@ Task<Result<ReceivedMessage>> ClientConnection::call(std::shared_ptr<ClientConne
                                                      Route route, MethodId method, EncodedMessage request,
                                                      CallOptions options) {
   ClientConnection& self = *connection;
+  if (self.is_idle()) self.progress_log_.clear();
   const uint64_t call_id = self.next_call_id_++;
   PendingCall call{
       {.type = FrameType::kRequest, .method = method, .route = to_integer(route), .call_id = call_id},
-      std::move(request)};
+      std::move(request),
+      options.is_extended_by_progress};
   self.calls_.emplace_hint(self.calls_.end(), call_id, &call);
   const absl::Cleanup remove_unfinished_call = [&] {
     if (!call.result) self.remove_call(call_id);
@@ -37,7 +50,8 @@ Task<Result<ReceivedMessage>> ClientConnection::call(std::shared_ptr<ClientConne
   const TimePoint start_time = self.last_call_time_ = get_time();
   const Duration interval = options.silence_timeout / kSilentIntervalCount;
   int silent_interval_count = 0;
-  for (TimePoint now = start_time; now - start_time < options.timeout; now = get_time()) {
+  CallProgress progress{start_time, self.reply_bytes_};
+  for (TimePoint now = start_time; now - progress.time < options.timeout; now = get_time()) {
     if (silent_interval_count == kSilentIntervalCount) {
       // TCP may back off for minutes after a partition, so later calls use a new connection.
       self.retire();
@@ -46,14 +60,38 @@ Task<Result<ReceivedMessage>> ClientConnection::call(std::shared_ptr<ClientConne
     }
     if (silent_interval_count > 0) self.request_ping();
     const uint64_t previous_progress_count = self.progress_count_;
-    co_await call.finished.wait_until(now + std::min(interval, options.timeout - (now - start_time)));
+    co_await call.finished.wait_until(now + std::min(interval, options.timeout - (now - progress.time)));
     // The reader may be behind this coroutine in the ready queue, with the reply.
     if (!call.result) co_await yield_now();
+    if (options.is_extended_by_progress && !(call.result && *call.result)) {
+      self.update_progress(call_id, get_time() - now, progress);
+      if (options.progress_time != nullptr && progress.time > start_time)
+        *options.progress_time = progress.time;
+    }
     if (call.result) co_return std::move(*call.result);
     silent_interval_count = self.progress_count_ == previous_progress_count ? silent_interval_count + 1 : 0;
   }
   co_return self.add_address(make_error(ErrorCode::kTimeout, "method {} timed out after {:g} s", method,
                                         to_seconds(options.timeout)));
+}
+
+void ClientConnection::update_progress(uint64_t call_id, Duration interval, CallProgress& progress) {
+  const TimePoint now = get_time();
+  if (const TimePoint time = progress_log_.get_last_time(call_id); time > progress.time) {
+    progress = {time, reply_bytes_};
+  } else if (receiving_call_id_ && reply_bytes_ - progress.reply_bytes < kMaxOvertakingReplyBytes) {
+    // The reply may be queued behind those of later calls.
+    progress.time = std::min(progress.time + interval, now);
+  }
+  if (now - progress.time < kProgressQueryInterval || now < next_progress_query_time_) return;
+  next_progress_query_time_ = now + kProgressQueryInterval;
+  request_ping();
+}
+
+void ClientConnection::record_call_progress(uint64_t call_id) {
+  // The reply to a cancelled call also delays the later ones.
+  const auto entry = calls_.find(call_id);
+  if (entry == calls_.end() || entry->second->is_extended_by_progress) progress_log_.record_progress(call_id);
 }
 
 void ClientConnection::retire() {
@@ -71,7 +109,10 @@ Task<> ClientConnection::connect_and_read(const Key& key, TransportOptions optio
     co_return fail(status.error());
   }
   ++progress_count_;
-  channel.reader.set_progress_callback([this] { ++progress_count_; });
+  channel.reader.set_progress_callback([this] {
+    ++progress_count_;
+    if (receiving_call_id_) record_call_progress(*receiving_call_id_);
+  });
   TaskGroup writer;
   writer.spawn(write_requests(*channel.stream));
   fail((co_await read_replies(channel.reader)).error());
@@ -80,7 +121,10 @@ Task<> ClientConnection::connect_and_read(const Key& key, TransportOptions optio
 Task<Status> ClientConnection::read_replies(FrameReader& reader) {
   while (true) {
     RIDGE_CO_ASSIGN(const FrameHeader header, co_await reader.read_header());
+    if (header.type == FrameType::kReply) receiving_call_id_ = header.call_id;
     RIDGE_CO_ASSIGN(ReceivedMessage message, co_await reader.read_body(header));
+    receiving_call_id_.reset();
+    reply_bytes_ += header.get_body_size();
     switch (header.type) {
       case FrameType::kReply:
         finish_call(header.call_id, std::move(message));
@@ -89,6 +133,7 @@ Task<Status> ClientConnection::read_replies(FrameReader& reader) {
         finish_call(header.call_id, decode_error(message));
         break;
       case FrameType::kPong:
+        if (header.call_id != 0) progress_log_.record_progress(header.call_id - 1);
         break;
       case FrameType::kClose:
         co_return decode_error(message);
@@ -133,6 +178,8 @@ void ClientConnection::request_ping() {
 void ClientConnection::finish_call(uint64_t call_id, Result<ReceivedMessage> result) {
   const auto entry = calls_.find(call_id);
   if (entry == calls_.end()) return;
+  if (entry->second->is_extended_by_progress && is_final_result(result))
+    progress_log_.record_progress(call_id);
   entry->second->result.emplace(std::move(result));
   entry->second->finished.notify_all();
   calls_.erase(entry);
@@ -146,6 +193,7 @@ void ClientConnection::remove_call(uint64_t call_id) {
 
 void ClientConnection::fail(const Error& error) {
   retire();
+  receiving_call_id_.reset();
   while (!calls_.empty()) finish_call(calls_.begin()->first, add_address(error));
 }
 

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "rpc/handshake.h"
+#include "rpc/progress_log.h"
 #include "runtime/synchronization.h"
 
 namespace ridge {
@@ -34,10 +35,20 @@ class ClientConnection {
   struct PendingCall {
     FrameHeader header;
     EncodedMessage request;
+    bool is_extended_by_progress = false;
     std::optional<Result<ReceivedMessage>> result;
     Condition finished;
   };
 
+  // The state of a call with CallOptions::is_extended_by_progress.
+  struct CallProgress {
+    TimePoint time;            // From which its timeout counts.
+    uint64_t reply_bytes = 0;  // `reply_bytes_` at its last progress.
+  };
+
+  // `interval` is the time since the previous update.
+  void update_progress(uint64_t call_id, Duration interval, CallProgress& progress);
+  void record_call_progress(uint64_t call_id);
   Task<> connect_and_read(const Key& key, TransportOptions options);
   Task<Status> read_replies(FrameReader& reader);
   Task<> write_requests(Stream& stream);
@@ -58,6 +69,10 @@ class ClientConnection {
   uint64_t progress_count_ = 0;
   std::optional<uint64_t> progress_count_at_last_ping_;
   bool should_send_ping_ = false;
+  TimePoint next_progress_query_time_ = TimePoint::min();
+  ProgressLog progress_log_;                   // By call id.
+  std::optional<uint64_t> receiving_call_id_;  // Set while the body of a reply arrives.
+  uint64_t reply_bytes_ = 0;                   // Of all replies that have arrived.
   TimePoint last_call_time_;
   bool is_retired_ = false;
   Event closed_;

@@ -19,12 +19,17 @@ Result<const HandlerTable::Entry*> find_handler(const HandlerTable& table, const
   return &entry->second;
 }
 
-Task<> run_request(const HandlerTable& table, const HandlerTable::Entry& entry, IncomingRequest request) {
+Task<> run_request(HandlerTable& table, const HandlerTable::Entry& entry, IncomingRequest request) {
   absl::Cleanup report_cancellation = [&request] {
     request.origin->send_reply(
         request.call_id,
         make_error(ErrorCode::kNotLeader, "the service at route {} stopped", to_integer(request.route)));
   };
+  RunningRequest running{.call_id = request.call_id, .sequence = table.next_sequence++};
+  if (table.progress_log) {
+    running.progress_log = &*table.progress_log;
+    request.origin->add_running_request(running);
+  }
   const uint64_t reply_bytes = entry.reply_estimator != nullptr ? entry.reply_estimator(request.message) : 0;
   if (reply_bytes > 0) {
     const bool is_reserved = co_await request.origin->reserve_reply(request.route, reply_bytes);
@@ -44,6 +49,7 @@ Task<> run_request(const HandlerTable& table, const HandlerTable::Entry& entry, 
       co_await entry.handler(request.origin->get_identity(), std::move(request.message));
   std::move(report_cancellation).Cancel();
   if (reply) {
+    if (table.progress_log) table.progress_log->record_progress(running.sequence);
     const Status status = check_message_size("reply", reply->fields.size(), reply->attachments.size());
     if (!status) reply = status.error();
   }
@@ -51,6 +57,14 @@ Task<> run_request(const HandlerTable& table, const HandlerTable::Entry& entry, 
 }
 
 }  // namespace
+
+std::optional<uint64_t> RequestOrigin::find_advancing_call(TimePoint start_time) const {
+  for (const RunningRequest& request : running_requests_) {
+    if (request.progress_log->get_last_time(request.sequence) + ProgressLog::kResolution > start_time)
+      return request.call_id;
+  }
+  return std::nullopt;
+}
 
 Status check_role(const Identity& identity, MethodId method, Role minimum_role) {
   if (identity.role >= minimum_role) return {};
@@ -100,6 +114,7 @@ class RpcService::Implementation {
 
   HandlerTable::Entry& get_entry(MethodId method) { return table_.entries.at(method); }
   void set_request_gate(RequestGate gate) { table_.gate = std::move(gate); }
+  void enable_progress_reports() { table_.progress_log.emplace(); }
 
  private:
   std::shared_ptr<RpcDispatcher> dispatcher_;
@@ -117,6 +132,8 @@ void RpcService::add_encoded_handler(MethodId method, Role minimum_role, Encoded
 }
 
 void RpcService::set_request_gate(RequestGate gate) { implementation_->set_request_gate(std::move(gate)); }
+
+void RpcService::enable_progress_reports() { implementation_->enable_progress_reports(); }
 
 void RpcService::set_reply_estimator(MethodId method, ReplyEstimator estimator) {
   implementation_->get_entry(method).reply_estimator = estimator;

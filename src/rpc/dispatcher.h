@@ -3,12 +3,22 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include <boost/intrusive/list.hpp>
 #include <memory>
 
+#include "rpc/progress_log.h"
 #include "rpc/server.h"
 #include "runtime/task_group.h"
 
 namespace ridge {
+
+// A request to a service that reports its progress, until its handler ends.
+struct RunningRequest
+    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  uint64_t call_id = 0;
+  uint64_t sequence = 0;  // In `progress_log`.
+  const ProgressLog* progress_log = nullptr;
+};
 
 // A connection, or a call within the process.
 class RequestOrigin {
@@ -23,8 +33,13 @@ class RequestOrigin {
   virtual Task<bool> reserve_reply(Route /*route*/, uint64_t /*byte_count*/) { co_return true; }
   virtual void release_reply(Route /*route*/, uint64_t /*byte_count*/) {}
 
+  void add_running_request(RunningRequest& request) { running_requests_.push_back(request); }
+  // Returns the first running request that a request ahead of it has made room for since `start_time`.
+  std::optional<uint64_t> find_advancing_call(TimePoint start_time) const;
+
  private:
   Identity identity_;
+  boost::intrusive::list<RunningRequest, boost::intrusive::constant_time_size<false>> running_requests_;
 };
 
 struct LocalOrigin final : RequestOrigin {
@@ -59,6 +74,8 @@ struct HandlerTable {
   // Running handlers refer to their entry, so entries must not move.
   absl::node_hash_map<MethodId, Entry> entries;
   RpcService::RequestGate gate;
+  std::optional<ProgressLog> progress_log;  // Of successful requests, in the order of their arrival.
+  uint64_t next_sequence = 0;
   TaskGroup running_handlers;
 };
 
@@ -76,6 +93,8 @@ class RpcDispatcher {
   Semaphore& get_request_memory(Role role) { return role == Role::kServer ? server_memory_ : client_memory_; }
   // The reserved and unsent replies of all connections, in bytes.
   uint64_t& get_reply_bytes() { return reply_bytes_; }
+  // The requests that have got memory from the budget of the roles below Role::kServer.
+  uint64_t& get_admitted_count() { return admitted_count_; }
   void dispatch(IncomingRequest request);
 
  private:
@@ -83,6 +102,7 @@ class RpcDispatcher {
   Semaphore client_memory_;
   Semaphore server_memory_;
   uint64_t reply_bytes_ = 0;
+  uint64_t admitted_count_ = 0;
   TimePoint next_warning_time_ = TimePoint::min();
 };
 

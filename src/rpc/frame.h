@@ -24,7 +24,7 @@ enum class FrameType : uint8_t {
   kReply,
   kErrorReply,  // The fields are an Error.
   kPing,
-  kPong,
+  kPong,  // A `call_id` other than 0 reports progress of the call with the id below it, and so of later ones.
 };
 
 struct FrameHeader {

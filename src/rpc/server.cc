@@ -119,8 +119,8 @@ class RpcServer::Implementation {
     Channel channel(std::move(stream));
     Result<Identity> identity = co_await authenticate(channel);
     if (!identity) co_return log_closure(channel, identity.error());
-    const auto connection =
-        std::make_shared<ServerConnection>(std::move(*identity), *dispatcher_, limits_, revoked_key_ids_);
+    const auto connection = std::make_shared<ServerConnection>(std::move(*identity), *dispatcher_, limits_,
+                                                               revoked_key_ids_, cluster_version_);
     const auto position = peers_.insert(peers_.end(), Peer{connection.get(), &channel});
     const absl::Cleanup remove_peer = [this, position] { peers_.erase(position); };
     close_if_outdated(*position);

@@ -112,6 +112,9 @@ class RpcService {
   // Starts each handler after the task, if any, that `gate` returns for its request. That task must suspend.
   // Requests may then start out of order.
   void set_request_gate(RequestGate gate);
+  // Counts the success of a request as progress of all later ones, from any client. It suits a service whose
+  // requests queue for one resource, and that has no long poll. See CallOptions::is_extended_by_progress.
+  void enable_progress_reports();
 
  private:
   template <RpcRequest Request, typename Handler>

@@ -66,7 +66,7 @@ Task<Status> ServerConnection::read_frame(FrameReader& reader) {
   RIDGE_CO_ASSIGN(const FrameHeader header, co_await reader.read_header());
   if (header.type == FrameType::kPing && header.get_body_size() == 0) {
     RIDGE_CO_TRY(co_await reader.read_body(header));
-    send_frame({.type = FrameType::kPong});
+    send_pong();
     co_return {};
   }
   if (header.type != FrameType::kRequest) {
@@ -79,6 +79,7 @@ Task<Status> ServerConnection::read_frame(FrameReader& reader) {
   const bool is_refused = get_identity().role == Role::kServer && memory.get_available_count() < cost_bytes;
   IncomingRequest request{shared_from_this(), header.call_id, Route{header.route.value()}, header.method};
   {
+    arriving_call_id_ = header.call_id;
     bool is_admitted = false;
     TaskGroup monitor;
     Semaphore::Awaiter admission = memory.acquire(is_refused ? 0 : cost_bytes);
@@ -86,7 +87,10 @@ Task<Status> ServerConnection::read_frame(FrameReader& reader) {
     if (!has_memory || cost_bytes >= kLargeRequestBytes) monitor.spawn(monitor_request(is_admitted));
     request.memory_permit = has_memory ? admission.await_resume() : co_await admission;
     is_admitted = true;
+    dispatcher_.get_admitted_count() += get_identity().role != Role::kServer;
     RIDGE_CO_ASSIGN(request.message, co_await reader.read_body(header));
+    arriving_call_id_.reset();
+    advancing_call_id_.reset();
   }
   if (is_refused) {
     send_reply(header.call_id,
@@ -102,8 +106,11 @@ Task<> ServerConnection::monitor_request(const bool& is_admitted) {
   // Time is counted in intervals, so that a pause of this process counts as only one.
   for (Duration stall_time{}; stall_time < limits_.stalled_request_timeout;) {
     const uint64_t previous_progress_count = progress_count_;
+    const uint64_t previous_admitted_count = dispatcher_.get_admitted_count();
     co_await sleep_for(kHeartbeatInterval);
-    if (!is_admitted && output_.empty()) send_frame({.type = FrameType::kPong});
+    if (!is_admitted && dispatcher_.get_admitted_count() != previous_admitted_count)
+      advancing_call_id_ = arriving_call_id_;
+    if (!is_admitted && output_.empty()) send_pong();
     const bool is_stalled = is_admitted && progress_count_ == previous_progress_count;
     stall_time = is_stalled ? stall_time + kHeartbeatInterval : Duration();
   }
@@ -176,9 +183,18 @@ void ServerConnection::update_reply_charge() {
 // On a slow link a ping waits behind the requests that were sent before it.
 void ServerConnection::record_progress() {
   ++progress_count_;
+  advancing_call_id_ = arriving_call_id_;
   const TimePoint now = get_time();
   if (!unanswered_input_time_) unanswered_input_time_ = now;
-  if (now - *unanswered_input_time_ >= kHeartbeatInterval) send_frame({.type = FrameType::kPong});
+  if (now - *unanswered_input_time_ >= kHeartbeatInterval) send_pong();
+}
+
+void ServerConnection::send_pong() {
+  std::optional<uint64_t> call_id = find_advancing_call(std::exchange(last_pong_time_, get_time()));
+  if (!call_id) call_id = advancing_call_id_;
+  advancing_call_id_.reset();
+  const bool has_report = call_id && is_feature_enabled(Feature::kFormatVersion6, cluster_version_);
+  send_frame({.type = FrameType::kPong, .call_id = has_report ? *call_id + 1 : 0});
 }
 
 void ServerConnection::send_frame(FrameHeader header, std::string_view fields, ByteChain attachments) {

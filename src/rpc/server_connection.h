@@ -11,11 +11,12 @@ namespace ridge {
 class ServerConnection final : public RequestOrigin, public std::enable_shared_from_this<ServerConnection> {
  public:
   ServerConnection(Identity identity, RpcDispatcher& dispatcher, const ServerLimits& limits,
-                   const absl::flat_hash_set<uint64_t>& revoked_key_ids)
+                   const absl::flat_hash_set<uint64_t>& revoked_key_ids, const uint32_t& cluster_version)
       : RequestOrigin(std::move(identity)),
         dispatcher_(dispatcher),
         limits_(limits),
-        revoked_key_ids_(revoked_key_ids) {}
+        revoked_key_ids_(revoked_key_ids),
+        cluster_version_(cluster_version) {}
 
   // Serves requests until the connection fails or closes, and returns the reason.
   Task<Error> serve(Channel& channel);
@@ -38,12 +39,14 @@ class ServerConnection final : public RequestOrigin, public std::enable_shared_f
   // Brings the connection's part of RpcDispatcher::get_reply_bytes() up to date.
   void update_reply_charge();
   void record_progress();
+  void send_pong();
   void send_frame(FrameHeader header, std::string_view fields = {}, ByteChain attachments = {});
 
   // Used only during serve().
   RpcDispatcher& dispatcher_;
   const ServerLimits& limits_;
   const absl::flat_hash_set<uint64_t>& revoked_key_ids_;
+  const uint32_t& cluster_version_;
 
   FrameBatch output_;
   Condition output_added_;
@@ -56,6 +59,10 @@ class ServerConnection final : public RequestOrigin, public std::enable_shared_f
   uint64_t progress_count_ = 0;
   // When the first bytes arrived that no frame to the client has followed.
   std::optional<TimePoint> unanswered_input_time_;
+  std::optional<uint64_t> arriving_call_id_;  // Of the request between its header and its dispatch.
+  // That request, if it has got bytes or moved up in the queue for memory since the last Pong.
+  std::optional<uint64_t> advancing_call_id_;
+  TimePoint last_pong_time_ = get_time();
   Error close_reason_;
   Event closed_;
 };

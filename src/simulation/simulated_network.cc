@@ -11,6 +11,7 @@ namespace {
 // The unread bytes at which a writer waits.
 constexpr size_t kWindowBytes = 4 * kMiB;
 constexpr size_t kMaxSegmentBytes = 256 * kKiB;
+constexpr size_t kMaxFairSegmentBytes = 16 * kKiB;
 constexpr uint64_t kHandshakeWriteCount = 2;
 constexpr size_t kConnectionLimit = 1024;
 constexpr uint16_t kFirstEphemeralPort = 32768;
@@ -87,11 +88,14 @@ class SimulatedNetwork::Socket final : public RawStream {
     for (size_t offset = 0; offset < data.size();) {
       while (output_->unread_bytes >= kWindowBytes && !output_->is_reset) co_await output_->changed.wait();
       if (output_->is_reset) co_return make_reset_error(remote_address_);
-      size_t length = std::min(data.size() - offset, kMaxSegmentBytes);
+      const auto link = network_.links_.find(output_->source_host);
+      const bool is_fair = link != network_.links_.end() && link->second.queueing == Queueing::kFair;
+      size_t length = std::min(data.size() - offset, is_fair ? kMaxFairSegmentBytes : kMaxSegmentBytes);
       // Receivers must handle any split of the stream.
       if (network_.scheduler_.draw_boolean(0.1)) length = 1 + network_.scheduler_.draw_index(length);
       network_.send_segment(output_, data.slice(offset, length));
       offset += length;
+      if (is_fair) co_await sleep_for(link->second.idle_time - network_.scheduler_.get_time());
     }
     co_return {};
   }

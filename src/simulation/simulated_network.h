@@ -13,6 +13,11 @@ namespace ridge {
 // whatever name it was given, and "127.0.0.1" and "localhost" mean the connecting host.
 class SimulatedNetwork {
  public:
+  enum class Queueing : uint8_t {
+    kInOrder,  // A host's writes leave in order.
+    kFair,     // Its connections take turns, with one short segment each.
+  };
+
   explicit SimulatedNetwork(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   // Returns the network as `host_name` sees it.
@@ -20,9 +25,11 @@ class SimulatedNetwork {
 
   // Sets the one-way latency. A stream never reorders its bytes.
   void set_latency(LatencyRange latency) { latency_ = latency; }
-  // Caps what the host sends to all others. Its writes leave in order.
-  void set_send_rate(const std::string& host_name, uint64_t bytes_per_second) {
+  // Caps what the host sends to all others.
+  void set_send_rate(const std::string& host_name, uint64_t bytes_per_second,
+                     Queueing queueing = Queueing::kInOrder) {
     links_[host_name].bytes_per_second = bytes_per_second;
+    links_[host_name].queueing = queueing;
   }
   // Holds the bytes that `source_host` sends to `destination_host` until heal(), and prevents new
   // connections between the two. "*" matches every other host.
@@ -49,6 +56,7 @@ class SimulatedNetwork {
   class Interface;
   struct Link {
     uint64_t bytes_per_second = 0;
+    Queueing queueing = Queueing::kInOrder;
     Duration idle_time{};  // When it has sent its queue.
   };
 

@@ -76,6 +76,7 @@ class TargetService {
     service_.add_handler(this, &TargetService::put_blob);
     service_.add_handler(this, &TargetService::read_blob);
     service_.set_reply_estimator(ReadBlobRequest::kMethod, get_read_length);
+    service_.enable_progress_reports();
     service_.add_handler(this, &TargetService::delete_blobs);
     service_.add_handler(this, &TargetService::check_blobs);
     service_.add_handler(this, &TargetService::list_blobs);

@@ -14,7 +14,7 @@ namespace {
 
 // A writer gives up on a silent target sooner than resync, because an application is waiting. That
 // holds only for its first attempt, so that it still succeeds if all targets are this slow.
-constexpr CallOptions kClientCallOptions{.silence_timeout = 500ms};
+constexpr Duration kClientSilenceTimeout = 500ms;
 // The targets that may fail before a stripe waits or gives up, beyond one for each unit.
 constexpr size_t kMaxExtraFailureCount = 16;
 // A put that takes longer than this, and than most, is overdue. It moves to another target,
@@ -82,6 +82,10 @@ Task<bool> start_rebalancing(ClusterConnection& connection) {
   const auto reply = co_await with_timeout(
       kSpaceQueryTimeout, connection.call_shard(kRebalancingShard, StartRebalancingRequest{}));
   co_return reply.has_value() && reply->has_value() && (*reply)->is_rebalancing;
+}
+
+Task<> wait_to_retry(Backoff& backoff, bool has_purge_ended) {
+  if (!has_purge_ended) co_await backoff.wait();
 }
 
 }  // namespace
@@ -157,6 +161,8 @@ Task<> BlobWriter::put_blob(WriteSet& write_set, Put& put, PutBlobRequest reques
   const TimePoint start_time = get_time();
   write_set.record_placement(put.choice.target_id, request.data.size());
   request.flow_id = connection_.get_load_reporter().get_flow_id();
+  options.is_extended_by_progress = true;
+  options.progress_time = &put.progress_time;
   put.reply = co_await connection_.call_target(put.choice.target_id, request, options);
   if (*put.reply) {
     write_set.record_latency(put.choice.target_id, get_time() - start_time);
@@ -292,23 +298,24 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
       unit.blob->target_id = (*choices)[index].target_id;
       placement.add_unit(unit.slot, *connection_.get_map()->find_target(unit.blob->target_id));
       puts[index].choice = (*choices)[index];
-      put_tasks.spawn(
-          put_blob(write_set, puts[index],
-                   PutBlobRequest{.blob_id = unit.blob->blob_id,
-                                  .checksum = unit.blob->checksum,
-                                  .unit_set_id = unit.unit_set_id,
-                                  .io_class = options.io_class,
-                                  .redundancy_bytes = options.redundancy_bytes,
-                                  .data = unit.data,
-                                  .capability = blob_ids.get_write_capability(unit.blob->blob_id),
-                                  .domain_count = options.domain_count,
-                                  .map_epoch = connection_.get_map()->epoch,
-                                  .should_cache = options.should_cache,
-                                  .needs_fingerprint = options.needs_fingerprint,
-                                  .redundancy_pool_ids = {options.redundancy_pool_ids.begin(),
-                                                          options.redundancy_pool_ids.end()}},
-                   options.io_class == IoClass::kClient && !target_error ? kClientCallOptions : CallOptions(),
-                   put_finished));
+      put_tasks.spawn(put_blob(write_set, puts[index],
+                               PutBlobRequest{.blob_id = unit.blob->blob_id,
+                                              .checksum = unit.blob->checksum,
+                                              .unit_set_id = unit.unit_set_id,
+                                              .io_class = options.io_class,
+                                              .redundancy_bytes = options.redundancy_bytes,
+                                              .data = unit.data,
+                                              .capability = blob_ids.get_write_capability(unit.blob->blob_id),
+                                              .domain_count = options.domain_count,
+                                              .map_epoch = connection_.get_map()->epoch,
+                                              .should_cache = options.should_cache,
+                                              .needs_fingerprint = options.needs_fingerprint,
+                                              .redundancy_pool_ids = {options.redundancy_pool_ids.begin(),
+                                                                      options.redundancy_pool_ids.end()}},
+                               options.io_class == IoClass::kClient && !target_error
+                                   ? CallOptions{.silence_timeout = kClientSilenceTimeout}
+                                   : CallOptions(),
+                               put_finished));
     }
     const auto can_move = [&] {
       return stripe.move_count < kMaxMoveCount &&
@@ -342,6 +349,8 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
       // A full cluster is reported as full even if some server is also down.
       if (!target_error || target_error->code != ErrorCode::kNoSpace) target_error = error;
       stripe.has_busy_target |= error.code == ErrorCode::kBusy;
+      stripe.progress_time = std::max(
+          stripe.progress_time, error.code == ErrorCode::kBusy ? get_time() : puts[index].progress_time);
       if (error.code == ErrorCode::kNoSpace) stripe.full_target_ids.push_back((*choices)[index].target_id);
       if (error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kBusy)
         full_target_ids.push_back((*choices)[index].target_id);
@@ -361,7 +370,7 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
   co_return {};
 }
 
-Task<bool> BlobWriter::request_trash_purge(const Stripe& stripe, const ChunkPlacement& placement,
+Task<bool> BlobWriter::request_trash_purge(Stripe& stripe, const ChunkPlacement& placement,
                                            const StoreOptions& options) {
   // A move adds no redundancy, so it does not justify a purge.
   if (options.destination || stripe.full_target_ids.empty()) co_return false;
@@ -377,25 +386,29 @@ Task<bool> BlobWriter::request_trash_purge(const Stripe& stripe, const ChunkPlac
         std::ranges::count(options.excluded_target_ids, target.id) == 0)
       target_ids.push_back(target.id);
   }
-  co_return co_await reclaim_trash(connection_, pool_id, std::move(target_ids));
+  co_return co_await reclaim_trash(connection_, pool_id, std::move(target_ids), stripe.purge_round_id);
 }
 
 Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> units, ChunkPlacement& placement,
                                                     BlobIdSource& blob_ids, StoreOptions options) {
   options.redundancy_bytes = divide_rounding_up(options.redundancy_bytes, units.size());
-  const TimePoint deadline = get_time() + options.retry_period;
+  TimePoint start_time = get_time();
+  TimePoint& retry_start_time = options.retry_start_time != nullptr ? *options.retry_start_time : start_time;
   Stripe stripe{std::move(units)};
   // An attempt fails for good only if it began when no shard was freeing space.
   bool may_gain_space = true;
-  for (Backoff backoff(20ms, 500ms);; co_await backoff.wait()) {
+  bool has_purge_ended = false;
+  for (Backoff backoff(20ms, 500ms);; co_await wait_to_retry(backoff, has_purge_ended)) {
     stripe.has_busy_target = false;
     stripe.full_target_ids.clear();
     const Status status = co_await store_with_failover(stripe, placement, blob_ids, options);
     if (status) co_return stripe.deferral;
     const Error& error = status.error();
     bool has_trash = false;
+    const uint64_t previous_round_id = stripe.purge_round_id;
     if (error.code == ErrorCode::kNoSpace)
       has_trash = co_await request_trash_purge(stripe, placement, options);
+    has_purge_ended = stripe.purge_round_id != previous_round_id;
     if (error.code == ErrorCode::kNoSpace && options.io_class == IoClass::kResync) {
       // The shard retries after kBusy, and reports the file as unplaceable after kNoSpace.
       if (stripe.has_busy_target || has_trash || (co_await get_space_activity(connection_)).is_deleting)
@@ -405,7 +418,11 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
         co_return Error{ErrorCode::kBusy, error.message};
     }
     const bool has_no_target = error.code == ErrorCode::kRefused && options.allows_weak_placement;
-    if ((!has_no_target && !is_target_failure(error.code)) || get_time() >= deadline) co_return error;
+    // Overload delays a write, but does not fail it.
+    if (error.code != ErrorCode::kNoSpace)
+      retry_start_time = std::max(retry_start_time, stripe.progress_time);
+    if (!has_no_target && !is_target_failure(error.code)) co_return error;
+    if (get_time() >= retry_start_time + options.retry_period) co_return error;
     may_gain_space |= has_trash;
     if (error.code != ErrorCode::kNoSpace || stripe.has_busy_target || has_trash) continue;
     if (!may_gain_space) co_return error;

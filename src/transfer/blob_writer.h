@@ -34,6 +34,9 @@ struct StoreOptions {
   bool allows_weak_placement = false;
   // How long to keep trying once every writable target has failed, or while the cluster is freeing space.
   Duration retry_period{};
+  // If set, `retry_period` counts from this time instead of the call's start. The writer advances it whenever
+  // a put that fails had made progress, or its target was busy.
+  TimePoint* retry_start_time = nullptr;
   std::span<const TargetId> excluded_target_ids;
   // The failure domains that the protected chunk needs. Weak placement requires free space in that many.
   uint32_t domain_count = 0;
@@ -85,9 +88,11 @@ class BlobWriter {
   struct Stripe {
     std::vector<PendingUnit> units;  // Those that are not stored yet.
     Deferral deferral = Deferral::kGranted;
-    bool has_busy_target = false;           // In the last attempt.
-    std::vector<TargetId> full_target_ids;  // Those that answered kNoSpace in the last attempt.
-    int move_count = 0;                     // The attempts that left a slow target.
+    bool has_busy_target = false;                // In the last attempt.
+    std::vector<TargetId> full_target_ids;       // Those that answered kNoSpace in the last attempt.
+    int move_count = 0;                          // The attempts that left a slow target.
+    TimePoint progress_time = TimePoint::min();  // The last progress of a put that has failed.
+    uint64_t purge_round_id = 0;                 // See reclaim_trash().
   };
 
   struct LoadCheck {
@@ -99,6 +104,7 @@ class BlobWriter {
   struct Put {
     Choice choice;
     std::optional<Result<PutBlobReply>> reply;
+    TimePoint progress_time = TimePoint::min();  // See CallOptions.
   };
 
   Result<std::vector<Choice>> choose_targets(std::span<const UnitSlot> slots, const ChunkPlacement& placement,
@@ -131,7 +137,7 @@ class BlobWriter {
   Task<Status> store_with_failover(Stripe& stripe, ChunkPlacement& placement, BlobIdSource& blob_ids,
                                    StoreOptions options);
   // For an attempt that ended with kNoSpace. Returns true if a purge of the trash makes a retry useful.
-  Task<bool> request_trash_purge(const Stripe& stripe, const ChunkPlacement& placement,
+  Task<bool> request_trash_purge(Stripe& stripe, const ChunkPlacement& placement,
                                  const StoreOptions& options);
 
   ClusterConnection& connection_;

@@ -121,19 +121,20 @@ Task<Status> ChunkUpload::store_protected(const FileLayout& layout, const ByteCh
   StoreOptions options = make_store_options(layout);
   options.domain_count = get_required_domain_count(layout, data.size());
   options.can_place_again = true;
-  const TimePoint deadline = get_time() + kStoreRetryPeriod;
+  TimePoint retry_start_time = get_time();
+  options.retry_period = kStoreRetryPeriod;
+  options.retry_start_time = &retry_start_time;
   for (Backoff backoff(50ms, 500ms);; co_await backoff.wait()) {
     Status status = check_writable_domains(*writer_.connection.get_map(), options.domain_count);
     if (status) {
       // All stripes are placed anew, because one may block another's failover.
       placement_ = {};
-      options.retry_period = deadline - get_time();
       status = co_await store_all_copies(layout, data, first_copy, options);
       options.should_prefer_healthy = true;
     }
     if (!status.has_error_code(ErrorCode::kRefused) && !status.has_error_code(ErrorCode::kUnreachable))
       co_return status;
-    if (get_time() < deadline) continue;
+    if (get_time() < retry_start_time + kStoreRetryPeriod) continue;
     const Error error =
         make_error(ErrorCode::kUnreachable,
                    "immediate sync waited {} s for {} failure domains: {}; see 'ridge server list'",

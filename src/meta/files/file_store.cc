@@ -139,6 +139,8 @@ void FileStore::delete_file(Transaction& transaction, Inode& inode) {
   }
 }
 
+Task<> FileStore::wait_for_deletions() { return implementation_->space_reclaimer.wait_for_deletions(); }
+
 Task<Status> FileStore::change_mirrors(ChangeMirrorsRequest request,
                                        std::function<Status(Transaction&)> check_precondition) {
   const Identity& identity = implementation_->state->shard.get_internal_identity();

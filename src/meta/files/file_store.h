@@ -48,6 +48,8 @@ class FileStore {
   bool are_blobs_retained(const Inode& inode) const;
   // Takes over the contents of an inode that the caller erases in this transaction.
   void delete_file(Transaction& transaction, Inode& inode);
+  // Returns once the blobs of the files that are deleted now are gone from the targets that are up.
+  Task<> wait_for_deletions();
 
   // Serves a request of the leader itself, outside any transaction. The reply is not pending.
   // `check_precondition` runs in the deciding transaction, and its error refuses the change.

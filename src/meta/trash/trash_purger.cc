@@ -23,6 +23,7 @@ void TrashPurger::add_handlers(RpcService& service) {
   service.add_handler(&trimmer_, &TrashTrimmer::trim_pool);
   service.add_handler(this, &TrashPurger::survey_pool);
   service.add_handler(this, &TrashPurger::find_children);
+  service.add_handler(this, &TrashPurger::wait_for_deletions);
 }
 
 TrashPurger::TrashPurger(Namespace& services) : services_(services) {
@@ -124,6 +125,12 @@ Task<Result<FindTrashChildrenRequest::Reply>> TrashPurger::find_children(const I
         }
         return reply;
       });
+}
+
+Task<Result<EmptyReply>> TrashPurger::wait_for_deletions(const Identity& /*identity*/,
+                                                         WaitForDeletionsRequest /*request*/) {
+  co_await with_timeout(WaitForDeletionsRequest::kMaxWait, services_.files.wait_for_deletions());
+  co_return EmptyReply();
 }
 
 Task<> TrashPurger::request_trims() {

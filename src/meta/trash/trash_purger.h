@@ -15,6 +15,7 @@ class TrashPurger {
   Task<Result<SurveyTrashRequest::Reply>> survey_pool(const Identity& identity, SurveyTrashRequest request);
   Task<Result<FindTrashChildrenRequest::Reply>> find_children(const Identity& identity,
                                                               FindTrashChildrenRequest request);
+  Task<Result<EmptyReply>> wait_for_deletions(const Identity& identity, WaitForDeletionsRequest request);
 
  private:
   // A shard that has never had an entry in this term runs no timer.

@@ -16,13 +16,11 @@ constexpr uint64_t kFirstRoundDivisor = 100;
 constexpr int kMaxDoublingCount = 7;
 // A round is consecutive if it starts this soon after the previous one.
 constexpr Duration kMaxRoundGap = 3s;
-// The deletions of other files may never end, so a round waits at most this long for its own.
-constexpr Duration kMaxDeletionDelay = 10s;
 constexpr Duration kDeletionPollInterval = 250ms;
-// Covers the requests of writers whose attempt had failed before the deletions.
+// For this long after a round, a writer that does not know it may have failed before its deletions.
 constexpr Duration kWriterRetryDelay = 1s;
-// A writer gets a reply after this time, and the selection continues.
-constexpr Duration kMaxSelectionWait = 2s;
+// A writer gets a reply after this time, and the round continues.
+constexpr Duration kMaxRoundWait = 2s;
 // The map's free space is approximate, so a target counts as nearly full with this fraction of its capacity.
 constexpr uint64_t kNearlyFullDivisor = 8;
 
@@ -99,6 +97,9 @@ Task<TrashTrimmer::PurgeResult> TrashTrimmer::purge_oldest_files(PoolId pool_id,
                            : demanded_bytes - std::min(demanded_bytes, result.purged_bytes);
     const uint64_t selected_bytes = select_oldest_files(surveys, byte_count, requests);
     result.purged_bytes += selected_bytes;
+    for (uint32_t index = 0; index < requests.size(); ++index) {
+      if (!requests[index].purged_files.empty()) result.shard_ids.insert(ShardId{index + 1});
+    }
     const bool has_next_page =
         std::ranges::any_of(surveys, [](const Survey& survey) { return survey.next_file.has_value(); });
     if (byte_count == 0 || (selected_bytes == 0 && !has_next_page)) break;
@@ -129,6 +130,19 @@ void TrashTrimmer::set_phase(std::span<const TargetId> target_ids, RoundPhase ph
   phase_changed_.notify_all();
 }
 
+Task<> TrashTrimmer::wait_for_deletions(std::set<ShardId> shard_ids) {
+  ClusterConnection& connection = shard_.get_connection();
+  if (!is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version)) {
+    while ((co_await get_space_activity(connection)).is_deleting) co_await sleep_for(kDeletionPollInterval);
+    co_return;
+  }
+  std::vector<Task<Result<EmptyReply>>> calls;
+  calls.reserve(shard_ids.size());
+  for (const ShardId shard_id : shard_ids)
+    calls.push_back(connection.call_shard(shard_id, WaitForDeletionsRequest()));
+  co_await when_all(std::move(calls));
+}
+
 Task<> TrashTrimmer::run_round(PoolId pool_id, std::vector<TargetId> target_ids) {
   const TimePoint start_time = get_time();
   uint64_t demanded_bytes = 1;
@@ -138,38 +152,42 @@ Task<> TrashTrimmer::run_round(PoolId pool_id, std::vector<TargetId> target_ids)
     demanded_bytes += (shard_.get_map().find_target(target_id)->capacity_bytes / kFirstRoundDivisor)
                       << rounds.round_count;
   }
-  if ((co_await purge_oldest_files(pool_id, target_ids, demanded_bytes)).purged_bytes == 0) {
+  PurgeResult result = co_await purge_oldest_files(pool_id, target_ids, demanded_bytes);
+  if (result.purged_bytes == 0) {
     // The result lasts as long as the search did, so that the writers get it and searches leave pauses.
     for (const TargetId target_id : target_ids)
       rounds_[target_id].empty_until = get_time() + (get_time() - start_time);
     co_return set_phase(target_ids, RoundPhase::kIdle);
   }
   set_phase(target_ids, RoundPhase::kDeleting);
-  const TimePoint deadline = get_time() + kMaxDeletionDelay;
-  while (get_time() < deadline && (co_await get_space_activity(shard_.get_connection())).is_deleting)
-    co_await sleep_for(kDeletionPollInterval);
-  co_await sleep_for(kWriterRetryDelay);
+  co_await with_timeout(WaitForDeletionsRequest::kMaxWait, wait_for_deletions(std::move(result.shard_ids)));
+  ++round_id_;
   for (const TargetId target_id : target_ids) {
     TargetRounds& rounds = rounds_[target_id];
     rounds.round_count = std::min(rounds.round_count + 1, kMaxDoublingCount);
     rounds.end_time = get_time();
+    rounds.round_id = round_id_;
   }
   set_phase(target_ids, RoundPhase::kIdle);
 }
 
-Task<bool> TrashTrimmer::free_target_space(PoolId pool_id, std::vector<TargetId> target_ids) {
+Task<bool> TrashTrimmer::free_target_space(PoolId pool_id, std::vector<TargetId> target_ids,
+                                           uint64_t known_round_id) {
   const TimePoint arrival_time = get_time();
   const auto has_phase = [&](RoundPhase phase) {
     return std::ranges::any_of(target_ids, [&](TargetId id) { return rounds_[id].phase == phase; });
   };
+  const auto has_new_space = [&](TargetId id) {
+    return rounds_[id].round_id > known_round_id && arrival_time < rounds_[id].end_time + kWriterRetryDelay;
+  };
   do {
     std::erase_if(target_ids, [&](TargetId id) { return rounds_[id].empty_until >= arrival_time; });
     if (target_ids.empty()) co_return false;
-    if (has_phase(RoundPhase::kDeleting)) co_return true;
-    if (has_phase(RoundPhase::kSelecting)) continue;
+    if (std::ranges::any_of(target_ids, has_new_space)) co_return true;
+    if (has_phase(RoundPhase::kSelecting) || has_phase(RoundPhase::kDeleting)) continue;
     set_phase(target_ids, RoundPhase::kSelecting);
     tasks_.spawn(run_round(pool_id, target_ids));
-  } while (co_await phase_changed_.wait_until(arrival_time + kMaxSelectionWait));
+  } while (co_await phase_changed_.wait_until(arrival_time + kMaxRoundWait));
   co_return true;
 }
 
@@ -191,7 +209,10 @@ Task<Result<TrimTrashRequest::Reply>> TrashTrimmer::trim_pool(const Identity& /*
   }
   std::ranges::sort(target_ids);
   target_ids.erase(std::ranges::unique(target_ids).begin(), target_ids.end());
-  co_return TrimTrashRequest::Reply{0, co_await free_target_space(pool_id, std::move(target_ids))};
+  const bool may_gain_space =
+      co_await free_target_space(pool_id, std::move(target_ids), request.known_round_id);
+  const bool has_round_ids = is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version);
+  co_return TrimTrashRequest::Reply{0, may_gain_space, has_round_ids ? round_id_ : 0};
 }
 
 }  // namespace ridge

@@ -218,6 +218,7 @@ Task<TargetStatus> FileCluster::get_disk_totals() {
     if (!target.is_reachable) continue;
     total.blob_count += target.status.blob_count;
     total.live_bytes += target.status.live_bytes;
+    total.available_bytes += target.status.available_bytes;
   }
   co_return total;
 }

@@ -28,6 +28,7 @@ class DeletionQueue {
   void push(DroppedBlob blob);
   uint64_t get_first_sequence() const { return totals_.get().first_deletion_sequence; }
   uint64_t get_end_sequence() const { return totals_.get().end_deletion_sequence; }
+  bool has_unflushed_blobs() const { return !unflushed_blobs_.empty(); }
   Condition::Awaiter wait_for_batch() { return batch_added_.wait(); }
 
   // Returns a bounded number of batches in [first_sequence, end_sequence).

@@ -76,6 +76,7 @@ Task<> SpaceReclaimer::reclaim_deleted_files() {
       co_await state_.leadership.yield_to_requests();
       co_await state_.leadership.wait_for_capacity();
     } while (cursor != InodeId{} && reclaim_chunks(state_, cursor, next_index));
+    space_reclaimed_.notify_all();
   }
 }
 
@@ -199,6 +200,7 @@ Task<> SpaceReclaimer::delete_page(uint64_t end_sequence, uint64_t map_epoch) {
       parked_blobs[blob.target_id].push_back(blob);
     } else {
       state_.deletions.push(blob);
+      ++postponed_count_;
     }
   }
   for (auto& [target_id, blobs] : parked_blobs) {
@@ -207,10 +209,21 @@ Task<> SpaceReclaimer::delete_page(uint64_t end_sequence, uint64_t map_epoch) {
   }
   std::ranges::sort(deleted_blob_ids);
   state_.grants.mark_deleted(*transaction, deleted_blob_ids);
+  space_reclaimed_.notify_all();
+}
+
+Task<> SpaceReclaimer::wait_for_deletions() {
+  while (state_.totals.get().counts.reclaiming_file_count > 0) co_await space_reclaimed_.wait();
+  const DeletionQueue& queue = state_.deletions;
+  for (std::optional<uint64_t> count; std::exchange(count, postponed_count_) != postponed_count_;) {
+    const uint64_t end_sequence = queue.get_end_sequence() + uint64_t{queue.has_unflushed_blobs()};
+    while (queue.get_first_sequence() < end_sequence) co_await space_reclaimed_.wait();
+  }
 }
 
 // True if writers may soon wait for the space of the dropped blobs.
 bool SpaceReclaimer::is_space_needed() const {
+  if (space_reclaimed_.has_waiters()) return true;
   const ClusterMap& map = state_.shard.get_map();
   const uint64_t max_pending_bytes =
       state_.totals.get().counts.pending_deletion_count * kChunkSize * map.get_shard_count();

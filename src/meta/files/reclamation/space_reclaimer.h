@@ -19,6 +19,8 @@ class SpaceReclaimer {
   // Takes over the chunks that a deleted file still has under their own keys.
   void add_deleted_file(Transaction& transaction, InodeId inode_id);
   void end_session(Transaction& transaction, SessionId session_id);
+  // Returns once the blobs of the files that are deleted now are gone from the targets that are up.
+  Task<> wait_for_deletions();
 
  private:
   Task<> close_expired_grants();
@@ -44,6 +46,8 @@ class SpaceReclaimer {
   Condition session_ended_;
   TargetSet silent_target_ids_;          // They failed a request in the present round of deletions.
   uint64_t previous_pending_count_ = 0;  // Of deletions, at the start of the previous grace period.
+  uint64_t postponed_count_ = 0;         // Of the deletions that went back to the queue.
+  Condition space_reclaimed_;            // While it has waiters, space is needed.
   TaskGroup tasks_;
 };
 
