@@ -51,15 +51,16 @@ SIMULATION_TEST_F(ReadAheadTest, LateStreamGetsPartOfTheBudget) {
   co_return;
 }
 
+Task<> load_slowly(int& unfinished_count, ByteRange /*range*/) {
+  ++unfinished_count;
+  co_await sleep_for(20s);
+  --unfinished_count;
+}
+
 SIMULATION_TEST(SlowReadAhead, FinishesThePrefetchesOfAWaitingReader) {
   Semaphore budget(kBudgetBytes);
   int unfinished_count = 0;
-  const auto load_slowly = [&](ByteRange /*range*/) -> Task<> {
-    ++unfinished_count;
-    co_await sleep_for(20s);
-    --unfinished_count;
-  };
-  ReadAhead read_ahead(budget, kCacheBytes, std::ref(load_slowly));
+  ReadAhead read_ahead(budget, kCacheBytes, std::bind_front(load_slowly, std::ref(unfinished_count)));
   read_ahead.record_read({0, kMiB}, kGiB);
   co_await sleep_for(1s);
   EXPECT_GT(unfinished_count, 0);
