@@ -20,6 +20,10 @@ namespace {
 constexpr Duration kMaxViewAge = 1s;
 // A writer's commit waits behind the changes that are queued on its shard (journal/165-bulk-split.md).
 constexpr uint64_t kMaxConcurrentChangeCount = 1024;
+// Files that were pending in one reply take turns, so the requests of a wait that makes no progress do not
+// grow with its files. A shard replies after kRepeatInterval, or at once if it has too many waits.
+constexpr uint64_t kMaxRepeatedWaitCount = 16;
+constexpr Duration kRepeatInterval = 1s;
 
 // Accumulates the health of a file over the pages of its chunks.
 class ReportBuilder {
@@ -117,7 +121,9 @@ class FileAdmin::Implementation {
     RIDGE_CO_ASSIGN(request.map_epoch, co_await get_fresh_epoch());
     ProbeMode mode = ProbeMode::kSkipStraggler;
     RIDGE_CO_ASSIGN(std::shared_ptr<const ClusterView> view, co_await get_view(0, mode));
-    while (true) {
+    for (Semaphore::Permit permit;;) {
+      const TimePoint send_time = get_time();
+      const bool is_repeated = request.barrier != 0;
       request.map_epoch = std::max(request.map_epoch, view->map.epoch);
       request.unreachable_target_ids = view->unreachable_target_ids;
       RIDGE_CO_ASSIGN(const WaitForFileReply reply,
@@ -125,11 +131,15 @@ class FileAdmin::Implementation {
       request.barrier = reply.barrier;
       const std::shared_ptr<const ClusterView> used_view = view;
       const bool awaits_servers = reply.outcome == WaitOutcome::kUnplaceable && has_down_target(view->map);
-      if (awaits_servers) co_await sleep_for(kMaxViewAge);
+      const bool is_pending = reply.outcome == WaitOutcome::kPending || awaits_servers;
+      if (is_pending) {
+        if (is_repeated || awaits_servers) co_await sleep_until(send_time + kRepeatInterval);
+        permit = {};
+        permit = co_await repeated_wait_permits.acquire();
+      }
       if (reply.outcome != WaitOutcome::kProtected) mode = ProbeMode::kAll;
       RIDGE_CO_ASSIGN(view, co_await get_view(0, mode));
-      if (reply.outcome != WaitOutcome::kPending && !awaits_servers &&
-          (view == used_view || has_same_readable_blobs(used_view->map, view->map))) {
+      if (!is_pending && (view == used_view || has_same_readable_blobs(used_view->map, view->map))) {
         co_return reply.outcome;
       }
     }
@@ -149,6 +159,7 @@ class FileAdmin::Implementation {
   MirrorReader reader{fetcher};
   PoolAdmissions space_admission{fetcher.get_connection()};
   Semaphore change_permits{kMaxConcurrentChangeCount};
+  Semaphore repeated_wait_permits{kMaxRepeatedWaitCount};
 
  private:
   struct CachedView {

@@ -10,6 +10,7 @@
 #include "protocol/namespace_messages.h"
 #include "protocol/replacement_messages.h"
 #include "protocol/trash_messages.h"
+#include "protocol/tree_wait_messages.h"
 #include "protocol/writer_resync_messages.h"
 
 namespace ridge {
@@ -44,6 +45,13 @@ constexpr Duration kMaxRoundInterval = 4ms;
 constexpr Duration kUrgencyDuration = 2ms;
 constexpr uint64_t kUrgencyCost = 64;
 constexpr uint64_t kMaxUrgencyBudget = 16 * kUrgencyCost;
+// These take about a quarter of ServerLimits::client_request_bytes.
+constexpr uint64_t kMaxWaitCount = 32768;
+
+FlowId get_flow_id(const Identity& caller, const RequestHeader& header) {
+  return {.user_id = caller.role == Role::kUser ? caller.user_id : header.credentials.user_id,
+          .client_id = to_integer(header.session_id)};
+}
 
 // Reads only the user and the session of the RequestHeader. The handler reports a malformed request.
 FlowId peek_flow_id(std::string_view fields) {
@@ -104,6 +112,7 @@ RequestScheduler::RequestScheduler() {
               PunchHoleRequest, ChangeMirrorsRequest, CreateStagingFileRequest, ReplaceContentsRequest,
               RestoreTrashRequest, PurgeTrashRequest, SetTrashRetentionRequest>(MethodKind::kChange);
   add_methods<CommitWriteRequest, CommitRedundancyRequest>(MethodKind::kSave);
+  add_methods<WaitForFileRequest, ListUnprotectedFilesRequest>(MethodKind::kWait);
   tasks_.spawn(run_turns());
 }
 
@@ -113,11 +122,30 @@ std::optional<Task<>> RequestScheduler::admit_request(const Identity& caller, Me
   if (caller.role == Role::kServer || cost == method_costs_.end()) return std::nullopt;
   FlowId flow_id = peek_flow_id(message.fields.view());
   if (caller.role == Role::kUser) flow_id.user_id = caller.user_id;
+  // A wait is no activity that slows the scans, because it may depend on one.
+  if (cost->second.kind == MethodKind::kWait) return wait_for_request_turn(flow_id, cost->second, false);
   count_request(flow_id);
   const bool is_urgent = claim_urgency(flow_id.user_id, cost->second.get_class_id());
   // A recall may wait for a save, which therefore is not queued behind its client's other requests.
   if (cost->second.kind == MethodKind::kSave) flow_id.client_id = ~flow_id.client_id;
   return wait_for_request_turn(flow_id, cost->second, is_urgent);
+}
+
+Task<> RequestScheduler::wait_for_step_turn(const Identity& caller, MethodId method,
+                                            const RequestHeader& header) {
+  return wait_for_request_turn(get_flow_id(caller, header), method_costs_.at(method), /*is_urgent=*/false);
+}
+
+std::shared_ptr<void> RequestScheduler::reserve_wait(const Identity& caller, const RequestHeader& header) {
+  const uint32_t user_id = get_flow_id(caller, header).user_id;
+  const auto count = wait_counts_.find(user_id);
+  if ((count == wait_counts_.end() ? 0 : count->second) >= kMaxWaitCount - total_wait_count_) return nullptr;
+  ++wait_counts_[user_id];
+  ++total_wait_count_;
+  return {this, [user_id](RequestScheduler* scheduler) {
+            --scheduler->total_wait_count_;
+            if (--scheduler->wait_counts_.at(user_id) == 0) scheduler->wait_counts_.erase(user_id);
+          }};
 }
 
 void RequestScheduler::count_request(FlowId flow_id) {

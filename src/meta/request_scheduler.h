@@ -3,6 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include <memory>
+
+#include "protocol/session_messages.h"
 #include "rpc/message.h"
 #include "runtime/fair_queue.h"
 #include "runtime/task_group.h"
@@ -20,6 +23,11 @@ class RequestScheduler {
   // do not wait.
   std::optional<Task<>> admit_request(const Identity& caller, MethodId method,
                                       const ReceivedMessage& message);
+  // Call it before each further step of a request that waits for resync.
+  Task<> wait_for_step_turn(const Identity& caller, MethodId method, const RequestHeader& header);
+  // Lets a request wait for an event while the result exists. Returns null if its user has as many waits as
+  // are still free, so waits take a bounded part of the request memory, and further users get a share.
+  std::shared_ptr<void> reserve_wait(const Identity& caller, const RequestHeader& header);
   // Call it before each step of a scan. The step ends at its next suspension.
   Task<> wait_for_scan_turn();
   // Returns the least time between two rounds of Raft, given the one for the host's load. It is longer while
@@ -28,11 +36,11 @@ class RequestScheduler {
 
  private:
   struct Turn;
-  enum class MethodKind : uint8_t { kRead, kChange, kSave };
+  enum class MethodKind : uint8_t { kRead, kChange, kSave, kWait };
   struct MethodCost {
     // Each client of a large job sends a thread fewer requests than one reader does, so only the class
     // separates them if they have the same user.
-    uint8_t get_class_id() const { return kind == MethodKind::kRead ? 0 : 1; }
+    uint8_t get_class_id() const { return kind == MethodKind::kRead ? 0 : kind == MethodKind::kWait ? 2 : 1; }
 
     Duration mean_time = 10us;
     MethodKind kind = MethodKind::kRead;
@@ -53,7 +61,9 @@ class RequestScheduler {
 
   absl::node_hash_map<MethodId, MethodCost> method_costs_;
   FairQueue requests_;
-  Duration queued_time_{};  // The sum of the costs in `requests_`.
+  Duration queued_time_{};                               // The sum of the costs in `requests_`.
+  absl::flat_hash_map<uint32_t, uint64_t> wait_counts_;  // By user.
+  uint64_t total_wait_count_ = 0;
   WaiterList scans_;
   Condition turn_requested_;
 

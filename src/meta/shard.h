@@ -130,6 +130,8 @@ class Shard {
   void set_acknowledgement_gate(AcknowledgementGate& gate) { acknowledgement_gate_ = &gate; }
   void set_path_validator(PathValidator& validator) { path_validator_ = &validator; }
   void set_scheduler(RequestScheduler& scheduler) { scheduler_ = &scheduler; }
+  // Only for handlers of requests.
+  RequestScheduler& get_scheduler() { return *scheduler_; }
   // Suspends before a short step of a scan that no repair waits for. Such scans yield to clients.
   Task<> wait_for_scan_turn();
 

@@ -157,6 +157,7 @@ uint64_t FileEdit::log_change() {
 void FileEdit::update_derived_state(const FileCounts& new_counts, SessionId truncating_session_id,
                                     bool has_failed_save) {
   ++state_.get_edit_count(inode_.id);
+  state_.watches.notify_watches(inode_.id);
   if (new_counts != old_counts_) {
     FileCounts change = new_counts;
     add_file_counts(change, old_counts_, -1);

@@ -11,6 +11,7 @@
 #include "meta/files/mirrors/transfer_table.h"
 #include "meta/files/reclamation/grant_table.h"
 #include "meta/files/repair/map_tracker.h"
+#include "meta/files/resync/file_watch.h"
 #include "meta/files/resync/resync_claims.h"
 #include "meta/files/resync/resync_pacer.h"
 #include "meta/files/resync/resync_queue.h"
@@ -84,6 +85,7 @@ struct FileState {
   WriteHolds write_holds;
   LayoutHolds layout_holds;
   BlobRecorder::Registry blob_recorders;
+  FileWatch::Registry watches;
   // A background pass is expected to protect all of their present contents.
   absl::flat_hash_set<InodeId> resyncing_inode_ids;
   // They have blobs that still count as live, although their last deletion may have been sent or skipped.

@@ -79,6 +79,53 @@ SIMULATION_TEST_F(DirectoryWait, WalksASmallTreeBesideManyUnprotectedFiles) {
   EXPECT_EQ(co_await wait_for_directory(*user), (Outcomes{{"directory", WaitOutcome::kNotRedundant}}));
 }
 
+SIMULATION_TEST_F(DirectoryWait, RequestsWithoutProgressDoNotGrowWithTheFiles) {
+  constexpr uint64_t kFileCount = 600;
+  co_await create_tree();
+  co_await set_paused(true);
+  co_await put_files(kFileCount, 10, kTwoMirrors, "tree/file");
+  std::optional<Outcomes> outcomes;
+  TaskGroup wait;
+  wait.spawn(store_result(wait_for_directory(*client, 5min), outcomes));
+  co_await sleep_for(20s);
+  EXPECT_FALSE(outcomes);
+  EXPECT_LT(count_requests(WaitForFileRequest::kMethod), 2 * kFileCount);
+  co_await set_paused(false);
+  co_await wait.join();
+  EXPECT_EQ(outcomes, Outcomes());
+  EXPECT_LT(count_requests(WaitForFileRequest::kMethod), 3 * kFileCount);
+}
+
+Task<> send_wait(Client& client, InodeId inode_id, std::map<WaitOutcome, uint64_t>& reply_counts) {
+  CO_ASSERT_ASSIGN(const WaitForFileReply reply,
+                   co_await client.get_shard_caller().call_read(get_shard_id(inode_id),
+                                                                WaitForFileRequest{.inode_id = inode_id}));
+  ++reply_counts[reply.outcome];
+}
+
+SIMULATION_TEST_F(DirectoryWait, ShardKeepsAShareOfOneUsersWaitsAndWakesThem) {
+  constexpr uint64_t kWaitCount = 17000;
+  constexpr uint64_t kShareCount = 16384;
+  co_await create_tree();
+  co_await set_paused(true);
+  const InodeId inode_id = (co_await put_file("file", 10, kTwoMirrors)).id;
+  const auto heavy_user = co_await connect_client({.role = Role::kUser, .user_id = 1001});
+  const auto light_user = co_await connect_client({.role = Role::kUser, .user_id = 1002});
+  std::map<WaitOutcome, uint64_t> heavy_counts;
+  std::map<WaitOutcome, uint64_t> light_counts;
+  TaskGroup waits;
+  for (uint64_t index = 0; index < kWaitCount; ++index)
+    waits.spawn(send_wait(*heavy_user, inode_id, heavy_counts));
+  co_await sleep_for(200ms);
+  waits.spawn(send_wait(*light_user, inode_id, light_counts));
+  co_await sleep_for(100ms);
+  CO_ASSERT_OK(co_await admin->resync_mirrors(inode_id, {}));
+  co_await waits.join();
+  EXPECT_EQ(heavy_counts[WaitOutcome::kPending], kWaitCount - kShareCount);
+  EXPECT_EQ(heavy_counts[WaitOutcome::kProtected], kShareCount);
+  EXPECT_EQ(light_counts[WaitOutcome::kProtected], 1);
+}
+
 SIMULATION_TEST_F(DirectoryWait, WalkIsRejectedAfterARenameInItsTreeOrAFailover) {
   co_await create_tree();
   const InodeId file_id = (co_await put_file("tree/file", 10, kTwoMirrors)).id;

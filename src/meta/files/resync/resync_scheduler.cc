@@ -11,7 +11,7 @@ namespace ridge {
 namespace {
 
 constexpr size_t kRecentPassCount = 4093;  // A prime, because inode ids come in aligned runs.
-constexpr size_t kMaxExpeditedFileCount = 1024;
+constexpr size_t kMaxExpeditedFileCount = 8192;
 // Jobs started in one iteration of the event loop, for which the lookups of this thread wait.
 constexpr int kDispatchBatchSize = 16;
 // Of this many files, one comes from kRedundant and one from a parked section, even if exposed ones wait.
@@ -36,6 +36,7 @@ struct ResyncScheduler::Job {
       scheduler.state_.queue.get_work_condition().notify_all();
     }
     scheduler.jobs_.erase(inode_id);
+    scheduler.state_.watches.notify_watches(inode_id);
   }
 
   void set_retrying(bool value) {
@@ -69,7 +70,7 @@ bool ResyncScheduler::expedite_file(InodeId inode_id) {
   if (const auto job = jobs_.find(inode_id); job != jobs_.end()) {
     job->second->expedited_before = state_.queue.take_timestamp();
   } else if (expedited_inode_ids_.size() < kMaxExpeditedFileCount) {
-    expedited_inode_ids_.insert(inode_id);
+    if (expedited_inode_ids_.insert(inode_id).second) expedited_queue_.push_back(inode_id);
     state_.queue.get_work_condition().notify_all();
   }
   return has_job(inode_id);
@@ -129,8 +130,11 @@ TimePoint ResyncScheduler::start_due_retries() {
 }
 
 std::optional<ResyncScheduler::NextFile> ResyncScheduler::pop_file() {
-  if (!expedited_inode_ids_.empty()) {
-    return NextFile{expedited_inode_ids_.extract(expedited_inode_ids_.begin()).value(), true};
+  if (!expedited_queue_.empty()) {
+    const InodeId inode_id = expedited_queue_.front();
+    expedited_queue_.pop_front();
+    expedited_inode_ids_.erase(inode_id);
+    return NextFile{inode_id, true};
   }
   const bool is_paced = state_.pacer.should_wait();
   // A file whose writer gave up has already waited for its turn.

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <deque>
 
 #include "meta/files/resync/resync_pass.h"
 
@@ -57,7 +58,8 @@ class ResyncScheduler {
   FileState& state_;
   PassRunner& pass_runner_;
   absl::flat_hash_map<InodeId, Job*> jobs_;
-  absl::btree_set<InodeId> expedited_inode_ids_;
+  std::deque<InodeId> expedited_queue_;
+  absl::flat_hash_set<InodeId> expedited_inode_ids_;  // Those of `expedited_queue_`.
   uint64_t expedited_before_ = 0;
   Condition jobs_expedited_;
   // A direct-mapped cache of when files last had a pass, which recognizes a hot file between its jobs.

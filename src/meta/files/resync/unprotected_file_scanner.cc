@@ -6,6 +6,7 @@
 #include "meta/files/repair/outage_counter.h"
 #include "meta/files/resync/tree_locator.h"
 #include "meta/quota/quota_enforcer.h"
+#include "meta/request_scheduler.h"
 
 namespace ridge {
 namespace {
@@ -116,7 +117,7 @@ Task<Result<ListUnprotectedFilesRequest::Reply>> UnprotectedFileScanner::list_fi
   UnprotectedScanCursor& cursor = request.cursor;
   for (const TimePoint deadline = get_time() + kRequestTime;
        cursor.phase_index < kPhases.size() && reply.files.empty() && get_time() < deadline;) {
-    co_await state_.leadership.yield_to_requests();
+    co_await shard.get_scheduler().wait_for_step_turn(identity, request.kMethod, request.header);
     RIDGE_CO_ASSIGN(reply.files, co_await locate_tree_files(shard, caller, request.inode_id,
                                                             scan_page(outage_map, cursor)));
   }

@@ -9,6 +9,7 @@
 #include "meta/files/repair/blob_checker.h"
 #include "meta/files/repair/drain_check.h"
 #include "meta/files/repair/outage_counter.h"
+#include "meta/request_scheduler.h"
 
 namespace ridge {
 namespace {
@@ -160,10 +161,10 @@ Task<Result<CountExposedFilesReply>> WaitService::count_exposed_files(const Iden
   co_return reply;
 }
 
-Task<bool> WaitService::has_unflagged_damage(const WaitForFileRequest& request) {
+Task<bool> WaitService::has_unflagged_damage(const Identity& identity, const WaitForFileRequest& request) {
   const MapTracker& tracker = state_.map_tracker;
-  for (ChunkIndex next_index = 0; next_index != kEndChunkIndex;
-       co_await state_.leadership.yield_to_requests()) {
+  for (ChunkIndex next_index = 0; next_index != kEndChunkIndex;) {
+    co_await state_.shard.get_scheduler().wait_for_step_turn(identity, request.kMethod, request.header);
     const std::optional<Inode> inode =
         state_.find_file(*BackgroundTransaction(state_.leadership), request.inode_id);
     if (!inode) co_return false;
@@ -229,16 +230,22 @@ Task<Result<WaitForFileReply>> WaitService::wait_for_file(const Identity& identi
     }
     return reply;
   };
-  for (Backoff backoff(4ms, 100ms);; co_await backoff.wait()) {
-    RIDGE_CO_ASSIGN(const WaitForFileReply reply,
-                    co_await state_.shard.run_read<WaitForFileReply>(identity, request.header,
-                                                                     request.inode_id, read_outcome));
+  RequestScheduler& request_scheduler = state_.shard.get_scheduler();
+  std::shared_ptr<void> reservation;
+  for (Backoff backoff(4ms, 100ms);;) {
+    FileWatch watch(state_.watches, request.inode_id);
+    RIDGE_CO_ASSIGN(WaitForFileReply reply, co_await state_.shard.run_read<WaitForFileReply>(
+                                                identity, request.header, request.inode_id, read_outcome));
     if (reply.outcome == WaitOutcome::kProtected && !are_flags_complete &&
-        co_await has_unflagged_damage(request)) {
-      co_await sleep_until(deadline);
-      co_return WaitForFileReply{.barrier = barrier};
-    }
-    if (reply.outcome != WaitOutcome::kPending || get_time() >= deadline) co_return reply;
+        co_await has_unflagged_damage(identity, request))
+      reply.outcome = WaitOutcome::kPending;
+    if (reply.outcome != WaitOutcome::kPending) co_return reply;
+    if (!reservation) reservation = request_scheduler.reserve_wait(identity, request.header);
+    if (!reservation) co_return reply;
+    // This bounds the rate for a file that keeps changing. The next request sees changes of the targets.
+    co_await backoff.wait();
+    if (get_time() >= deadline || !co_await watch.wait_for_change(deadline)) co_return reply;
+    co_await request_scheduler.wait_for_step_turn(identity, request.kMethod, request.header);
   }
 }
 

@@ -19,7 +19,7 @@ class WaitService {
   Task<uint64_t> count_merely_unsaved_files(bool is_repair_only);
   // Looks for what the file's stored flags do not show: a current blob that is lost, or targets that are down
   // and leave a chunk without redundancy.
-  Task<bool> has_unflagged_damage(const WaitForFileRequest& request);
+  Task<bool> has_unflagged_damage(const Identity& identity, const WaitForFileRequest& request);
 
   Task<Result<WaitForShardReply>> wait_for_shard(const Identity& identity, WaitForShardRequest request);
   Task<Result<CountExposedFilesReply>> count_exposed_files(const Identity& identity,
