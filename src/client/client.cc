@@ -358,6 +358,11 @@ Task<> Client::flush_leased_writes(InodeId inode_id) {
   co_await writer->flush_leased_writes();
 }
 
+bool Client::has_leased_writes(InodeId inode_id) {
+  const FileWriter* writer = implementation_->find_writer(inode_id);
+  return writer != nullptr && writer->has_leased_writes();
+}
+
 bool Client::has_open_leased_append(InodeId inode_id) {
   const FileWriter* writer = implementation_->find_writer(inode_id);
   return writer != nullptr && writer->has_open_leased_append();

@@ -92,6 +92,8 @@ class Client {
   std::optional<Attributes> find_committed_attributes(InodeId inode_id);
   // Waits until the file's earlier writes with WriteSource::kLeasedCall are committed or have failed.
   Task<> flush_leased_writes(InodeId inode_id);
+  // True if flush_leased_writes() would wait.
+  bool has_leased_writes(InodeId inode_id);
   // True if the next leased append would join earlier ones in one commit.
   bool has_open_leased_append(InodeId inode_id);
   // Waits until the earlier changes of all files have failed, or are committed and in the other mounts'

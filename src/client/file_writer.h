@@ -91,6 +91,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void set_lease_incarnation(uint64_t incarnation) { lease_incarnation_ = incarnation; }
   bool has_unleased_changes() const;
   bool has_open_leased_append() const { return open_append_ && open_lease_incarnation_ != 0; }
+  bool has_leased_writes() const;
   Task<> flush_leased_writes();
 
   void seal_buffers();

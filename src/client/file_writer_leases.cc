@@ -10,6 +10,11 @@ bool FileWriter::has_unleased_changes() const {
   return !queue_.empty() && queue_.back()->lease_incarnation == 0;
 }
 
+bool FileWriter::has_leased_writes() const {
+  return ((open_append_ || !open_chunks_.empty()) && open_lease_incarnation_ != 0) ||
+         std::ranges::any_of(queue_, [](const auto& change) { return change->lease_incarnation != 0; });
+}
+
 void FileWriter::select_lease(WriteSource source) {
   const uint64_t incarnation = is_leased(source) && !has_unleased_changes() ? lease_incarnation_ : 0;
   if (incarnation != open_lease_incarnation_) seal_buffers();

@@ -90,6 +90,7 @@ class PageCache final : private ExternalCache {
     return client_.find_committed_attributes(inode_id);
   }
   Task<> flush_leased_writes(InodeId inode_id) override { return client_.flush_leased_writes(inode_id); }
+  bool has_leased_writes(InodeId inode_id) override { return client_.has_leased_writes(inode_id); }
   Task<> run_between_appends(InodeId inode_id, std::function<void()> action) override {
     return refresher_.run_between_appends(inode_id, std::move(action));
   }

@@ -25,6 +25,7 @@ struct SimulatedMount final : ExternalCache {
     ++flush_count;
     return client.flush_leased_writes(inode_id);
   }
+  bool has_leased_writes(InodeId inode_id) override { return client.has_leased_writes(inode_id); }
 
   // `delay` is the time between the reply to the lookup and the kernel's open.
   Task<Status> open_file(Link link, Duration delay = {}, int flags = O_RDWR) {

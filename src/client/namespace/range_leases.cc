@@ -192,9 +192,13 @@ Task<> RangeLeases::handle_recall(InodeId inode_id) {
 Task<Status> RangeLeases::reclaim_file(InodeId inode_id) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) co_return {};
-  RIDGE_CO_ASSIGN(const LeaseRangeReply reply,
-                  co_await send_request(inode_id, *file, RangeLeaseAction::kReclaim, kWholeFile));
-  if (reply.incarnation == 0) co_await finish_leased_writes(inode_id);
+  // The lease would recall that of each other mount that has the file open.
+  if (buffers_.has_leased_writes(inode_id)) {
+    RIDGE_CO_ASSIGN(const LeaseRangeReply reply,
+                    co_await send_request(inode_id, *file, RangeLeaseAction::kReclaim, kWholeFile));
+    if (reply.incarnation != 0) co_return {};
+  }
+  co_await finish_leased_writes(inode_id);
   co_return {};
 }
 

@@ -18,6 +18,8 @@ class WriteBuffers {
   virtual ~WriteBuffers() = default;
   // Client::flush_leased_writes().
   virtual Task<> flush_leased_writes(InodeId inode_id) = 0;
+  // Client::has_leased_writes(). It may return true if it does not know.
+  virtual bool has_leased_writes(InodeId /*inode_id*/) { return true; }
   // Runs `action` at a time when no system call has buffered only a part of its append, unless that part is
   // already being committed.
   virtual Task<> run_between_appends(InodeId /*inode_id*/, std::function<void()> action) {
@@ -69,7 +71,8 @@ class RangeLeases {
   void invalidate_leases(InodeId inode_id);
   // Returns once the recall may be answered.
   Task<> handle_recall(InodeId inode_id);
-  // For a leader that may not know the file's leases. Without a new lease, it flushes the leased writes.
+  // For a leader that may not know the file's leases. Call invalidate_leases() first. It leases the file only
+  // if it has leased writes, and flushes them if it gets no lease.
   Task<Status> reclaim_file(InodeId inode_id);
 
  private:

@@ -91,14 +91,14 @@ SessionId RangeLeaseIndex::recall_leases(InodeId inode_id, SessionId session_id,
   }
   for (const auto& [holder_id, recalled_range] : recalled_ranges) {
     RIDGE_RECORD_BRANCH("range lease recalled");
-    file.recalls.push_back({holder_id, send_recall_(holder_id, inode_id), recalled_range});
+    file.recalls.insert({{holder_id, send_recall_(holder_id, inode_id)}, recalled_range});
     recalled_writers_.insert({holder_id, inode_id});
   }
   entry_count_ += file.get_entry_count();
-  const auto recall = std::ranges::find_if(file.recalls, [&](const Recall& other) {
-    return (is_for_lease || other.session_id != session_id) && !intersect_range(other.range, range).empty();
+  const auto recall = std::ranges::find_if(file.recalls, [&](const auto& other) {
+    return (is_for_lease || other.first.first != session_id) && !intersect_range(other.second, range).empty();
   });
-  return recall == file.recalls.end() ? SessionId{} : recall->session_id;
+  return recall == file.recalls.end() ? SessionId{} : recall->first.first;
 }
 
 void RangeLeaseIndex::add_lease(InodeId inode_id, SessionId session_id, ByteRange range) {
@@ -114,12 +114,18 @@ void RangeLeaseIndex::add_lease(InodeId inode_id, SessionId session_id, ByteRang
 
 bool RangeLeaseIndex::erase_recalls(Writer writer, absl::FunctionRef<bool(InodeId, uint64_t)> should_erase) {
   if (!recalled_writers_.contains(writer)) return false;
-  std::vector<Recall>& recalls = files_.at(writer.second).recalls;
-  const size_t erased_count = std::erase_if(recalls, [&](const Recall& recall) {
-    return recall.session_id == writer.first && should_erase(writer.second, recall.sequence);
-  });
+  auto& recalls = files_.at(writer.second).recalls;
+  const size_t old_count = recalls.size();
+  bool has_unfinished_recall = false;
+  for (auto recall = recalls.lower_bound({writer.first, 0});
+       recall != recalls.end() && recall->first.first == writer.first;) {
+    const bool is_finished = should_erase(writer.second, recall->first.second);
+    has_unfinished_recall |= !is_finished;
+    recall = is_finished ? recalls.erase(recall) : std::next(recall);
+  }
+  const size_t erased_count = old_count - recalls.size();
   entry_count_ -= erased_count;
-  if (std::ranges::count(recalls, writer.first, &Recall::session_id) == 0) recalled_writers_.erase(writer);
+  if (!has_unfinished_recall) recalled_writers_.erase(writer);
   return erased_count > 0;
 }
 

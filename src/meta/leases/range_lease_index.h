@@ -48,18 +48,14 @@ class RangeLeaseIndex {
     uint64_t begin_offset = 0;
     SessionId session_id{};
   };
-  struct Recall {
-    SessionId session_id{};
-    uint64_t sequence = 0;
-    ByteRange range;
-  };
   struct File {
     size_t get_entry_count() const { return leases.size() + recalls.size(); }
 
     absl::btree_map<SessionId, uint64_t> open_numbers;
     // Disjoint, by their end offsets. Those of removed writers stay until a request overlaps them.
     absl::btree_map<uint64_t, Lease> leases;
-    std::vector<Recall> recalls;
+    // By session and sequence number.
+    absl::btree_multimap<std::pair<SessionId, uint64_t>, ByteRange> recalls;
   };
   using Writer = std::pair<SessionId, InodeId>;
 

@@ -79,9 +79,10 @@ void RangeLeaseTable::finish_recalls(const LeaseHolder& holder, const PollRecall
     return is_recall_finished({inode_id, sequence}, request.acknowledged_sequence,
                               request.unfinished_range_recalls);
   };
-  if (!holder.has_range_leases) return;
+  // No recall is finished while the session reclaims its leases.
+  if (!holder.has_range_leases || !is_answered(kAllFiles, 0)) return;
   bool has_released_any = index_.finish_recalls(holder.session_id, is_answered);
-  if (is_answered(kAllFiles, 0)) has_released_any |= remove_earlier_writer(holder.session_id);
+  has_released_any |= remove_earlier_writer(holder.session_id);
   if (has_released_any) release_hook_();
 }
 

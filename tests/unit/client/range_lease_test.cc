@@ -279,6 +279,25 @@ uint64_t get_request_count(Client& client, MethodId method) {
   return counts.contains(method) ? counts.at(method) : 0;
 }
 
+SIMULATION_TEST_F(RangeLeasing, FailoverReclaimsOnlyTheFilesWithBufferedWrites) {
+  CO_ASSERT_OK(co_await start_mounts(8));
+  const auto count_lease_requests = [&] {
+    uint64_t count = 0;
+    for (Mount& mount : mounts) count += get_request_count(mount.client, LeaseRangeRequest::kMethod);
+    return count;
+  };
+  for (Mount& mount : mounts) {
+    CO_ASSERT_OK(co_await mount.write_bytes(0, "save"));
+    CO_ASSERT_OK(co_await mount.file->sync());
+  }
+  CO_ASSERT_OK(co_await mounts.front().write_bytes(0, "data"));
+  const uint64_t lease_count = count_lease_requests();
+  co_await fail_over();
+  co_await sleep_for(10s);
+  EXPECT_LE(count_lease_requests(), lease_count + 1);
+  EXPECT_TRUE(has_bytes(co_await mounts.back().read_bytes({0, 4}), "data"));
+}
+
 SIMULATION_TEST_F(RangeLeasing, OpenCarriesTheLeaseAndThePreviousRelease) {
   CO_ASSERT_OK(co_await start_mounts(1));
   Mount& mount = mounts.front();
