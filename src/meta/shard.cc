@@ -160,11 +160,12 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
       if (should_wait && co_await intent_locks_->wait_for_release(*deadline)) continue;
       // The body may have consumed its request, so it can run again only to store a refusal.
       if (demand)
-        precondition =
-            (co_await with_timeout(kMaxQuotaWait, quotas_->satisfy_demand(*demand))).value_or(Status());
+        precondition = (co_await with_timeout(kMaxQuotaWait, quotas_->satisfy_demand(header, *demand)))
+                           .value_or(Status());
       if (demand && precondition.has_error_code(ErrorCode::kQuotaExceeded)) continue;
       co_return result;
     }
+    quotas_->get_demands().remove_request(header);
     if (header.defers_invalidation_wait) dependencies.invalidated_inode_ids.clear();
     Task<> wait = wait_until_revealable(
         leases_.has_holder(header.valid_holder_id) ? leadership_.commit_transaction_unconfirmed()

@@ -77,8 +77,11 @@ Task<Result<PrepareReply>> Participant::handle_prepare(const Identity& identity,
     // The shared holders share a log write too.
     if (!is_exclusive) permit = {};
   }
+  // The DemandTable recognizes a repeated preparation by this number.
+  const TransactionId& id = request.transaction_id;
+  const RequestHeader header{.sequence = id.sequence * (kMaxShardCount + 1) + to_integer(id.coordinator_id)};
   RIDGE_CO_ASSIGN(const PrepareReply reply,
-                  co_await shard.run_read<PrepareReply>(identity, {}, InodeId{}, prepare));
+                  co_await shard.run_read<PrepareReply>(identity, header, InodeId{}, prepare));
   if (AcknowledgementGate* gate = shard.get_acknowledgement_gate()) co_await gate->wait_before_vote();
   co_return reply;
 }

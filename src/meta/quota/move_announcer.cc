@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "cluster/all_shards.h"
 #include "meta/namespace/entries.h"
+#include "meta/quota/quota_enforcer.h"
 #include "protocol/partitioning.h"
 
 namespace ridge {
@@ -13,6 +14,8 @@ namespace {
 constexpr size_t kMaxDirectoryCount = 4096;
 constexpr uint64_t kMaxScannedEntryCount = 16384;
 constexpr size_t kConcurrentListingCount = 32;
+// It is below the timeout of the announcement.
+constexpr Duration kMaxDemandWait = 1s;
 
 }  // namespace
 
@@ -24,6 +27,7 @@ void MoveAnnouncer::add_handlers(RpcService& service) {
 
 Task<Result<BeginTreeMoveRequest::Reply>> MoveAnnouncer::begin_move(const Identity& /*identity*/,
                                                                     BeginTreeMoveRequest /*request*/) {
+  co_await shard_.get_quotas().get_demands().wait_for_requests(get_time() + kMaxDemandWait);
   const uint64_t token = get_runtime().get_random()();
   shard_.get_inodes().get_ledger().get_announced_move() = UsageLedger::AnnouncedMove{token};
   co_return BeginTreeMoveRequest::Reply{token};

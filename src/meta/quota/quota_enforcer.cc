@@ -213,7 +213,9 @@ Task<Status> QuotaEnforcer::reserve_growth(QuotaKey key, Usage limit, Usage grow
   co_return {};
 }
 
-Task<Status> QuotaEnforcer::satisfy_demand(Demand demand) {
+Task<Status> QuotaEnforcer::satisfy_demand(const RequestHeader& header, Demand demand) {
+  demands_.add_request(header, TimePoint::max());
+  const absl::Cleanup set_end_time = [&] { demands_.add_request(header, get_time() + kMinReservationTime); };
   if (demand.directory_id != InodeId{}) {
     RIDGE_CO_TRY(co_await tracker_.resolve_directories({demand.directory_id}));
     co_return {};

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "meta/quota/demand_table.h"
 #include "meta/quota/tree_tracker.h"
 
 namespace ridge {
@@ -24,6 +25,7 @@ class QuotaEnforcer {
   explicit QuotaEnforcer(Shard& shard) : shard_(shard) {}
 
   TreeTracker& get_tracker() { return tracker_; }
+  DemandTable& get_demands() { return demands_; }
 
   // Call it before a directory's usage grows, possibly by a move from `source_directory_ids`. A failure is
   // kBusy and leaves a Demand. Shard awaits that, and then refuses the request or lets its sender repeat it.
@@ -44,7 +46,8 @@ class QuotaEnforcer {
   bool is_known_to_lack_room(Transaction& transaction, const Inode& inode, uint64_t byte_count);
   std::optional<Demand> take_demand() { return std::exchange(demand_, std::nullopt); }
   // Returns kQuotaExceeded only if the usage that the shards reported after the call leaves no room.
-  Task<Status> satisfy_demand(Demand demand);
+  // The request of `header` enters get_demands().
+  Task<Status> satisfy_demand(const RequestHeader& header, Demand demand);
 
   Task<Result<GetReservationRequest::Reply>> get_reservation(const Identity& identity,
                                                              GetReservationRequest request);
@@ -74,6 +77,7 @@ class QuotaEnforcer {
   TreeTracker tracker_{shard_};
   std::map<QuotaKey, Reservation> reservations_;
   std::optional<Demand> demand_;
+  DemandTable demands_;
 };
 
 }  // namespace ridge
