@@ -18,6 +18,7 @@ constexpr Duration kMaxConflictRetryDuration = 5s;
 // Bounds how long the shards that did prepare hold their locks for one that is unavailable.
 constexpr Duration kPrepareTimeout = 10s;
 constexpr Duration kDirectoryMoveQueueTimeout = 20s;
+constexpr Duration kDirectoryUpdateQueueTimeout = 20s;
 // It bounds both a coordinator's requests for the shared lock, and the wait for the exclusive one.
 constexpr Duration kSharedMoveLockJoinTime = 50ms;
 // Crossing moves can abort each other in every attempt. The exclusive lock orders them.
@@ -165,6 +166,25 @@ Task<Status> Coordinator::lock_directory_moves(Plan& plan) {
                          {*plan.directory_move_lock_id, plan.caller, {.locks_directory_moves = true}},
                          kPrepareTimeout, token, status);
   co_return status;
+}
+
+Task<Status> Coordinator::lock_directory_updates(Plan& plan, InodeId directory_id) {
+  std::weak_ptr<Semaphore>& mutex = update_mutexes_[directory_id];
+  plan.directory_update_mutex = mutex.lock();
+  if (!plan.directory_update_mutex) {
+    const auto erase_mutex = [this, directory_id](Semaphore* semaphore) {
+      update_mutexes_.erase(directory_id);
+      delete semaphore;
+    };
+    mutex = plan.directory_update_mutex = std::shared_ptr<Semaphore>(new Semaphore(1), erase_mutex);
+  }
+  std::optional<Semaphore::Permit> permit =
+      co_await with_timeout(kDirectoryUpdateQueueTimeout, acquire_permit(*plan.directory_update_mutex));
+  if (!permit)
+    co_return make_error(ErrorCode::kConflict, "earlier changes of directory inode {} are still queued",
+                         directory_id);
+  plan.directory_update_permit = std::move(*permit);
+  co_return {};
 }
 
 Task<Status> Coordinator::share_directory_moves(Plan& plan) {

@@ -40,6 +40,8 @@ struct Plan {
   std::shared_ptr<SharedMoveLock> shared_move_lock;
   Semaphore::Permit directory_move_permit;  // Of `shared_move_lock` if that is set.
   std::optional<TransactionId> directory_move_lock_id;
+  std::shared_ptr<Semaphore> directory_update_mutex;
+  Semaphore::Permit directory_update_permit;
   // A move under the shared lock. The coordinator checks it for a cycle once the directory is locked.
   std::optional<DirectoryMove> unchecked_move;
   bool may_form_cycle = false;  // That check of an earlier attempt has found one.
@@ -81,6 +83,9 @@ class Coordinator {
   // For a planner. Until the attempt ends, this shard's quota table is current, and no directory enters or
   // leaves a tree with a quota.
   Task<Status> share_directory_moves(Plan& plan);
+  // For a planner of DirectoryUpdates, on the directory's own shard. Concurrent attempts would lock different
+  // partitions and abort each other, so they run in their order of arrival.
+  Task<Status> lock_directory_updates(Plan& plan, InodeId directory_id);
   // For a planner. Sets `plan.observed_entry`, and tracks changes of the name until the attempt ends.
   void observe_entry(Plan& plan, const Link& link, InodeId inode_id);
   void record_entry_change(const std::string& entry_key);
@@ -115,6 +120,7 @@ class Coordinator {
   absl::btree_set<TransactionId> undecided_ids_;
   absl::flat_hash_map<std::string, std::shared_ptr<bool>> change_flags_by_entry_key_;
   size_t change_flag_limit_ = 0;  // The count at which the flags of ended attempts are erased.
+  absl::flat_hash_map<InodeId, std::weak_ptr<Semaphore>> update_mutexes_;  // Of the plans that exist.
   Semaphore directory_move_queue_{1};
   std::shared_ptr<SharedMoveLock> joinable_move_lock_;
   TaskGroup tasks_;

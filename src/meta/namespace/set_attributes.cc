@@ -114,19 +114,41 @@ Task<Status> wait_for_prepared_entries(Namespace& services, const Plan& plan, In
   co_return {};
 }
 
+// The shared attributes of a directory before and after a change.
+struct UpdatePlan {
+  DirectoryUpdate old_attributes;
+  DirectoryUpdate new_attributes;
+
+  bool operator==(const UpdatePlan&) const = default;
+};
+
+Result<Inode> load_updated_directory(Namespace& services, RequestContext& context,
+                                     SetAttributesRequest& request, UpdatePlan& update) {
+  RIDGE_ASSIGN(Inode directory, load_changed_inode(services, context, request));
+  RIDGE_ASSIGN(const Inode old_directory,
+               services.shard.get_inodes().load(context.transaction, directory.id));
+  update = {get_shared_attributes(old_directory), get_shared_attributes(directory)};
+  return directory;
+}
+
 Task<Status> plan_directory_update(Namespace& services, Plan& plan, SetAttributesRequest& request,
-                                   DirectoryUpdate& update) {
+                                   UpdatePlan& update) {
+  RIDGE_CO_TRY(co_await services.coordinator.lock_directory_updates(plan, request.inode_id));
   const auto load_directory = [&] {
     const BackgroundTransaction transaction(services.shard.get_leadership());
     RequestContext context{*transaction, plan.caller, request.header.session_id, WallTime{}};
-    return load_changed_inode(services, context, request);
+    return load_updated_directory(services, context, request, update);
   };
   const Result<Inode> directory = load_directory();
   if (!directory) co_return refuse_to_wait(services.shard, directory.error());
-  update = get_shared_attributes(*directory);
+  // The ranks of a job repeat one change, which the other partitions then already have.
+  if (update.new_attributes == update.old_attributes) {
+    plan.directory_update_permit = {};
+    co_return {};
+  }
   for (uint32_t index = 1; index < directory->directory->partition_count; ++index) {
     plan.changes[get_partition_shard(directory->id, index, services.shard_count)].directory_updates.push_back(
-        update);
+        update.new_attributes);
   }
   if (!request.change.modification_time) co_return {};
   co_return co_await wait_for_prepared_entries(services, plan, directory->id);
@@ -134,10 +156,11 @@ Task<Status> plan_directory_update(Namespace& services, Plan& plan, SetAttribute
 
 Task<Result<InodeReply>> update_partitioned_directory(Namespace& services, const Identity& identity,
                                                       SetAttributesRequest& request) {
-  DirectoryUpdate update;
+  UpdatePlan update;
   const auto decide = [&](RequestContext& context) -> Result<InodeReply> {
-    RIDGE_ASSIGN(Inode directory, load_changed_inode(services, context, request));
-    if (get_shared_attributes(directory) != update) {
+    UpdatePlan current_update;
+    RIDGE_ASSIGN(Inode directory, load_updated_directory(services, context, request, current_update));
+    if (current_update != update) {
       return make_error(ErrorCode::kConflict, "directory inode {} was changed concurrently", directory.id);
     }
     return store_changed_inode(services, context, request, directory);

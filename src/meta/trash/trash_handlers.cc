@@ -356,6 +356,7 @@ Task<Status> enable_all_shards(Namespace& services) {
 
 Task<Status> plan_and_enable_retention(Namespace& services, Plan& plan,
                                        const SetTrashRetentionRequest& request, Inode& original) {
+  RIDGE_CO_TRY(co_await services.coordinator.lock_directory_updates(plan, request.inode_id));
   RIDGE_CO_TRY(co_await plan_retention(services, plan, request, original));
   if (request.retention == 0s || original.directory->trash_retention > 0s) co_return {};
   co_return co_await enable_all_shards(services);

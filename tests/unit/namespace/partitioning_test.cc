@@ -187,6 +187,25 @@ SIMULATION_TEST_F(Partitioning, RenameDoesNotReplaceALaterAssignedTime) {
   }
 }
 
+SIMULATION_TEST_F(Partitioning, ConcurrentAttributeChangesDoNotAbortEachOther) {
+  constexpr Duration kRoundTripTime = 20ms;
+  constexpr int kChangeCount = 200;
+  const InodeId directory_id = co_await create_partitioned_directory();
+  simulator.get_network().set_latency({kRoundTripTime / 4, kRoundTripTime * 3 / 4});
+  for (const bool are_modes_equal : {false, true}) {
+    const TimePoint start_time = get_time();
+    std::vector<Task<Result<InodeReply>>> changes;
+    for (uint32_t index = 0; index < kChangeCount; ++index)
+      changes.push_back(names->set_attributes(kRoot, directory_id, {.mode = are_modes_equal ? 0700 : index}));
+    for (const Result<InodeReply>& reply : co_await when_all(std::move(changes))) CO_ASSERT_OK(reply);
+    // Only the first of equal changes needs the other partitions.
+    EXPECT_LT((get_time() - start_time) / kRoundTripTime, are_modes_equal ? 30 : 6 * kChangeCount);
+  }
+  for (const auto& [name, inode_id] : expected_entries)
+    EXPECT_ERROR(co_await names->lookup({.user_id = 5}, directory_id, name), ErrorCode::kPermissionDenied);
+  co_await expect_consistent_namespace();
+}
+
 SIMULATION_TEST_F(Partitioning, AttributesTimesAndRemovalCoverAllPartitions) {
   CO_ASSERT_OK(co_await start({.partition_entry_count = 10}));
   const InodeId directory_id = co_await create_directory(kRootInode, "directory", 0777);
