@@ -195,6 +195,7 @@ SIMULATION_TEST_F(Partitioning, ConcurrentAttributeChangesDoNotAbortEachOther) {
   for (const bool are_modes_equal : {false, true}) {
     const TimePoint start_time = get_time();
     std::vector<Task<Result<InodeReply>>> changes;
+    changes.reserve(kChangeCount);
     for (uint32_t index = 0; index < kChangeCount; ++index)
       changes.push_back(names->set_attributes(kRoot, directory_id, {.mode = are_modes_equal ? 0700 : index}));
     for (const Result<InodeReply>& reply : co_await when_all(std::move(changes))) CO_ASSERT_OK(reply);
