@@ -6,6 +6,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
+
 #include "base/simulation_hooks.h"
 #include "vfs/kernel_channel.h"
 #include "vfs/kernel_leases.h"
@@ -17,6 +19,12 @@ namespace {
 // More calls than these in one interval are worth the requests for the leases of a path.
 constexpr uint32_t kMaxIdleCallCount = RIDGE_STEP_SIZE(8);
 constexpr Duration kActivityInterval = 400ms;
+
+// Counts the components of both paths.
+ptrdiff_t count_name(const PathCall& call, const std::string& name) {
+  return std::ranges::count(call.path.components, name, &PathCall::Component::name) +
+         std::ranges::count(call.new_path.components, name, &PathCall::Component::name);
+}
 
 }  // namespace
 
@@ -106,7 +114,8 @@ bool WalkTracker::has_checked_create(const Walk& walk, const DirectoryChecks& ch
          !kernel_leases_.get_names().has_names(walk.directory.inode_id);
 }
 
-// Returns nullopt unless the kernel has each earlier component as a directory.
+// Returns nullopt unless the kernel has each earlier component as a directory. The result is a guess: the call
+// can have started at another node of its directory, and a component can have moved since the kernel used it.
 std::optional<NodeLink> WalkTracker::find_last_link(const PathCall::Path& path) const {
   std::optional<NodeId> node_id = nodes_.find_any_node(path.mount_root.empty() ? path.start_id : kRootInode);
   const std::vector<std::string> root_names = absl::StrSplit(path.mount_root, '/', absl::SkipEmpty());
@@ -133,10 +142,15 @@ bool WalkTracker::enter_last_directory(Walk& walk, NodeId node_id) const {
 void WalkTracker::resume_at_last_name(Walk& walk, const NodeLink& link, const DirectoryChecks& checks) const {
   const std::optional<NodeLink> first = find_last_link(walk.call.path);
   if (!first || !enter_last_directory(walk, first->parent_id)) return;
+  // Only its name shows which component a lookup is for. A rename's source may share it with the target,
+  // because memory answers its lookup only with the file that the mount has created as `link`.
+  const std::vector<PathCall::Component>& new_components = walk.call.new_path.components;
+  const bool is_source_with_target_name =
+      link == first && !new_components.empty() && new_components.back().name == link.name;
+  if (count_name(walk.call, link.name) > (is_source_with_target_name ? 2 : 1)) return;
   if (walk.call.kind == PathCallKind::kRename) {
     const std::optional<NodeLink> target = find_last_link(walk.call.new_path);
     walk.is_on_new_path = true;
-    // The name of a directory can also be an earlier component of the other path.
     if (!target || (link != first && link != target) || first == target || nodes_.find_node(link) ||
         !enter_last_directory(walk, target->parent_id))
       return;
