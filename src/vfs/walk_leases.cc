@@ -114,8 +114,9 @@ bool WalkTracker::has_checked_create(const Walk& walk, const DirectoryChecks& ch
          !kernel_leases_.get_names().has_names(walk.directory.inode_id);
 }
 
-// Returns nullopt unless the kernel has each earlier component as a directory. The result is a guess: the call
-// can have started at another node of its directory, and a component can have moved since the kernel used it.
+// Returns nullopt unless the kernel has each earlier component as a directory. The result is a guess: the
+// call can have started at another node of its directory, and a component can have moved since the kernel
+// used it.
 std::optional<NodeLink> WalkTracker::find_last_link(const PathCall::Path& path) const {
   std::optional<NodeId> node_id = nodes_.find_any_node(path.mount_root.empty() ? path.start_id : kRootInode);
   const std::vector<std::string> root_names = absl::StrSplit(path.mount_root, '/', absl::SkipEmpty());
