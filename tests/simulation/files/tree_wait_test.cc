@@ -126,6 +126,26 @@ SIMULATION_TEST_F(DirectoryWait, ShardKeepsAShareOfOneUsersWaitsAndWakesThem) {
   EXPECT_EQ(light_counts[WaitOutcome::kProtected], 1);
 }
 
+SIMULATION_TEST_F(DirectoryWait, ManyWaitsForAShardDoNotCoverLaterWrites) {
+  co_await create_tree();
+  co_await set_paused(true);
+  const InodeId inode_id = (co_await put_file("earlier", 10, kTwoMirrors)).id;
+  const ShardId shard_id = get_shard_id(inode_id);
+  std::vector<WaitForShardRequest> requests(1000);
+  const auto send_requests = [&] {
+    std::vector<Task<Result<WaitForShardReply>>> calls;
+    calls.reserve(requests.size());
+    for (const auto& request : requests) calls.push_back(get_connection().call_shard(shard_id, request));
+    return when_all(std::move(calls));
+  };
+  for (size_t index = 0; const Result<WaitForShardReply>& reply : co_await send_requests())
+    requests[index++].barrier = reply.value().barrier;
+  CO_ASSERT_EQ(get_shard_id((co_await put_file("later", 10, kTwoMirrors)).id), shard_id);
+  CO_ASSERT_OK(co_await admin->resync_mirrors(inode_id, {}));
+  for (const Result<WaitForShardReply>& reply : co_await send_requests())
+    CO_ASSERT_TRUE(reply.value().is_finished);
+}
+
 SIMULATION_TEST_F(DirectoryWait, WalkIsRejectedAfterARenameInItsTreeOrAFailover) {
   co_await create_tree();
   const InodeId file_id = (co_await put_file("tree/file", 10, kTwoMirrors)).id;
