@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxBufferSize = 2048;
 constexpr size_t kMaxPrioritizedFileCount = 131072;  // For each fault tolerance.
 constexpr size_t kMaxBarrierCount = 256;
+constexpr size_t kMaxMergedBarrierCount = 65536;
 constexpr Duration kBarrierIdleTimeout = 1min;
 
 uint64_t get_wall_time_us() {
@@ -169,14 +170,19 @@ uint64_t ResyncQueue::add_barrier() {
   absl::erase_if(barriers_,
                  [&](const auto& entry) { return now - entry.second.last_use_time > kBarrierIdleTimeout; });
   if (barriers_.size() == kMaxBarrierCount) {
-    barriers_.erase(std::ranges::min_element(barriers_, {},
-                                             [](const auto& entry) { return entry.second.last_use_time; }));
+    const auto barrier =
+        std::ranges::min_element(barriers_, {}, [](const auto& entry) { return entry.second.last_use_time; });
+    merged_timestamps_.insert(barrier->first);
+    barriers_.erase(barrier);
+    if (merged_timestamps_.size() > kMaxMergedBarrierCount)
+      merged_timestamps_.erase(merged_timestamps_.begin());
   }
   return barriers_.emplace(take_timestamp(), Barrier{get_lengths(), now}).first->first;
 }
 
 const SectionCounts* ResyncQueue::find_barrier(uint64_t timestamp) {
-  const auto entry = barriers_.find(timestamp);
+  const auto entry =
+      merged_timestamps_.contains(timestamp) ? barriers_.lower_bound(timestamp) : barriers_.find(timestamp);
   if (entry == barriers_.end()) return nullptr;
   entry->second.last_use_time = get_time();
   return &entry->second.counts;

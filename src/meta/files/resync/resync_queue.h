@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <array>
 #include <deque>
@@ -61,7 +62,8 @@ class ResyncQueue {
   Condition& get_work_condition() { return work_added_; }
 
   // Starts to count the present entries until each leaves the queue or has been synchronized past this
-  // moment. Returns a timestamp that identifies the barrier. The least recently used one is forgotten.
+  // moment. Returns a timestamp that identifies the barrier. If there are too many, the least recently used
+  // one is merged into the next later one, which covers more.
   uint64_t add_barrier();
   // Returns null for a barrier that is unknown in this term.
   const SectionCounts* find_barrier(uint64_t timestamp);
@@ -89,6 +91,7 @@ class ResyncQueue {
   std::array<Reader, kQueueSectionCount> readers_;
   absl::btree_map<uint32_t, std::deque<InodeId>> prioritized_files_;  // By fault tolerance. None is empty.
   absl::btree_map<uint64_t, Barrier> barriers_;
+  absl::btree_set<uint64_t> merged_timestamps_;
   Condition work_added_;
 };
 
