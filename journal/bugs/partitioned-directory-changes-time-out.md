@@ -7,6 +7,9 @@
 **Fix.** All such changes, also of the trash retention, are coordinated by the directory's shard. They now queue there for each directory.
 A change that leaves the shared attributes as they are prepares no other shard, and its deciding transaction checks that again.
 
-**Test.** `Partitioning.ConcurrentAttributeChangesDoNotAbortEachOther`.
+The first version of the queue kept the partitions locked without a gap. Beside 8 loops of `chmod`, a rename in the directory then timed out, because
+a preparation never waits. Now the queue pauses after 8 attempts, for a third of their time.
 
-**Cost.** None was seen. Changes that differ, and each assignment of the modification time, still take one two-phase commit each, one after the other.
+**Tests.** `Partitioning.ConcurrentAttributeChangesDoNotAbortEachOther` and `Partitioning.QueuedAttributeChangesDoNotStarveChangesOfEntries`.
+
+**Cost.** Changes that differ, and each assignment of the modification time, still take one two-phase commit each. The pauses add a third to a long queue of them.

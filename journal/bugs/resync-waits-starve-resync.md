@@ -9,7 +9,10 @@ outside the fair queue. 131,072 of them also took all request memory of a thread
 **Fix** ([design](../785-waits.md)). An edit of the file or the end of its job wakes the wait. Each evaluation and each page of the scan takes a
 turn in the fair queue. A thread keeps a bounded number of waits, with a share for each user. A client repeats 16 pending files at a time.
 
-**Tests.** `DirectoryWait.RequestsWithoutProgressDoNotGrowWithTheFiles` and `DirectoryWait.ShardKeepsAShareOfOneUsersWaitsAndWakesThem`.
+Waits without a path had a related fault. A shard keeps 256 barriers, and each further wait evicted one. Its command took a new barrier, which covered
+later writes and evicted the next. An evicted barrier now stands for the next later one, so its command takes no new one.
+
+**Tests.** `DirectoryWait.RequestsWithoutProgressDoNotGrowWithTheFiles`, `DirectoryWait.ManyWaitsForAShardDoNotCoverLaterWrites` and `DirectoryWait.ShardKeepsAShareOfOneUsersWaitsAndWakesThem`.
 
 **Cost.** A pending file is asked for again only in its turn. With 4,096 files that stay pending, that is every 256 s, so a loss is reported later,
 and a timeout can name a file that has become protected since. A client of 0.5.0 repeats a wait beyond its share without a pause, in the fair queue.

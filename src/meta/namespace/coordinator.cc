@@ -19,6 +19,10 @@ constexpr Duration kMaxConflictRetryDuration = 5s;
 constexpr Duration kPrepareTimeout = 10s;
 constexpr Duration kDirectoryMoveQueueTimeout = 20s;
 constexpr Duration kDirectoryUpdateQueueTimeout = 20s;
+// Other cross-shard operations do not wait for a locked partition. So after this many successive updates, the
+// partitions stay unlocked for a third of the time that those took.
+constexpr int kMaxSuccessiveUpdateCount = 8;
+constexpr Duration kMaxUpdatePause = 1s;
 // It bounds both a coordinator's requests for the shared lock, and the wait for the exclusive one.
 constexpr Duration kSharedMoveLockJoinTime = 50ms;
 // Crossing moves can abort each other in every attempt. The exclusive lock orders them.
@@ -169,21 +173,27 @@ Task<Status> Coordinator::lock_directory_moves(Plan& plan) {
 }
 
 Task<Status> Coordinator::lock_directory_updates(Plan& plan, InodeId directory_id) {
-  std::weak_ptr<Semaphore>& mutex = update_mutexes_[directory_id];
-  plan.directory_update_mutex = mutex.lock();
-  if (!plan.directory_update_mutex) {
-    const auto erase_mutex = [this, directory_id](Semaphore* semaphore) {
-      update_mutexes_.erase(directory_id);
-      delete semaphore;
+  std::shared_ptr<DirectoryUpdateQueue>& queue = plan.directory_update_queue;
+  queue = update_queues_[directory_id].lock();
+  if (!queue) {
+    const auto erase_queue = [this, directory_id](DirectoryUpdateQueue* unused_queue) {
+      update_queues_.erase(directory_id);
+      delete unused_queue;
     };
-    mutex = plan.directory_update_mutex = std::shared_ptr<Semaphore>(new Semaphore(1), erase_mutex);
+    queue.reset(new DirectoryUpdateQueue, erase_queue);
+    update_queues_[directory_id] = queue;
   }
   std::optional<Semaphore::Permit> permit =
-      co_await with_timeout(kDirectoryUpdateQueueTimeout, acquire_permit(*plan.directory_update_mutex));
+      co_await with_timeout(kDirectoryUpdateQueueTimeout, acquire_permit(queue->mutex));
   if (!permit)
     co_return make_error(ErrorCode::kConflict, "earlier changes of directory inode {} are still queued",
                          directory_id);
   plan.directory_update_permit = std::move(*permit);
+  if (++queue->attempt_count > kMaxSuccessiveUpdateCount) {
+    co_await sleep_for(std::min((get_time() - queue->start_time) / 3, kMaxUpdatePause));
+    queue->attempt_count = 1;
+    queue->start_time = get_time();
+  }
   co_return {};
 }
 

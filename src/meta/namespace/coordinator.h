@@ -22,6 +22,14 @@ struct SharedMoveLock {
   Semaphore users{kMaxUserCount};
 };
 
+// The attempts that update one directory's partitions.
+struct DirectoryUpdateQueue {
+  Semaphore mutex{1};
+  // Since the last pause.
+  int attempt_count = 0;
+  TimePoint start_time = get_time();
+};
+
 struct DirectoryMove {
   InodeId directory_id{};
   InodeId new_parent_id{};
@@ -40,7 +48,7 @@ struct Plan {
   std::shared_ptr<SharedMoveLock> shared_move_lock;
   Semaphore::Permit directory_move_permit;  // Of `shared_move_lock` if that is set.
   std::optional<TransactionId> directory_move_lock_id;
-  std::shared_ptr<Semaphore> directory_update_mutex;
+  std::shared_ptr<DirectoryUpdateQueue> directory_update_queue;
   Semaphore::Permit directory_update_permit;
   // A move under the shared lock. The coordinator checks it for a cycle once the directory is locked.
   std::optional<DirectoryMove> unchecked_move;
@@ -120,7 +128,7 @@ class Coordinator {
   absl::btree_set<TransactionId> undecided_ids_;
   absl::flat_hash_map<std::string, std::shared_ptr<bool>> change_flags_by_entry_key_;
   size_t change_flag_limit_ = 0;  // The count at which the flags of ended attempts are erased.
-  absl::flat_hash_map<InodeId, std::weak_ptr<Semaphore>> update_mutexes_;  // Of the plans that exist.
+  absl::flat_hash_map<InodeId, std::weak_ptr<DirectoryUpdateQueue>> update_queues_;
   Semaphore directory_move_queue_{1};
   std::shared_ptr<SharedMoveLock> joinable_move_lock_;
   TaskGroup tasks_;
