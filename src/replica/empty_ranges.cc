@@ -37,9 +37,12 @@ void EmptyRanges::add_range(std::string begin, std::string end) {
 void EmptyRanges::exclude_key(std::string_view key) {
   if (gap_begin_ <= key && key < gap_end_) return;
   const auto next_range = ends_by_begin_.upper_bound(key);
-  if (next_range != ends_by_begin_.begin() && key < std::prev(next_range)->second)
-    std::prev(next_range)->second = key;
-  gap_begin_ = key;
+  gap_begin_.clear();
+  if (next_range != ends_by_begin_.begin()) {
+    std::string& previous_end = std::prev(next_range)->second;
+    if (key < previous_end) previous_end = key;
+    gap_begin_ = previous_end;
+  }
   gap_end_ = next_range == ends_by_begin_.end() ? "\xff" : std::string_view(next_range->first);
 }
 

@@ -222,8 +222,8 @@ class RocksDbStore final : public KeyValueStore {
   std::optional<std::string> get(std::string_view key) override {
     for (size_t age = 0; age <= full_buffers_.size(); ++age) {
       const WriteBuffer& buffer = age == 0 ? *buffer_ : *full_buffers_[full_buffers_.size() - age].buffer;
-      if (const WriteBuffer::Item* item = buffer.find_item(key))
-        return std::optional<std::string>(item->get_value());
+      if (const WriteBuffer::Record* record = buffer.find_record(key))
+        return std::optional<std::string>(record->get_value());
       if (buffer.find_erased_range(key) != nullptr) return std::nullopt;
     }
     std::string value;
@@ -252,7 +252,7 @@ class RocksDbStore final : public KeyValueStore {
     state->background_status = background_status_;
     state->prefix = prefix;
     state->cursor =
-        make_layered_cursor(WriteBuffer::copy_range(buffer_, prefix, end),
+        make_layered_cursor(buffer_->copy_range(prefix, end),
                             make_immutable_cursor(prefix, end, false, state->record_failure), prefix, end);
     return std::make_unique<RocksDbSnapshot>(snapshot_threads_, std::move(state));
   }
@@ -262,9 +262,9 @@ class RocksDbStore final : public KeyValueStore {
     if (full_buffers_.size() >= kMaxFullBufferCount) return false;
     // Another group is blocked in a scan, whose cursor needs the buffer unchanged.
     if (buffer_->has_cursors()) start_ingestion();
-    const uint64_t old_size_bytes = buffer_->get_size_bytes();
+    const uint64_t old_written_bytes = buffer_->get_written_bytes();
     buffer_->write(batch);
-    unsampled_bytes_ += buffer_->get_size_bytes() - old_size_bytes;
+    unsampled_bytes_ += buffer_->get_written_bytes() - old_written_bytes;
     for (const StoreWrite& write : batch) {
       if (write.kind == StoreWrite::Kind::kPut) empty_ranges_.exclude_key(write.key);
       has_unreclaimed_erasures_ |= write.kind != StoreWrite::Kind::kPut;

@@ -1,5 +1,7 @@
 #include "replica/write_buffer.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
@@ -8,6 +10,15 @@ namespace {
 
 // Few are allowed in one buffer, because every read searches them linearly.
 constexpr uint64_t kRangeCostBytes = 512 * kKiB;
+// The record, and its slots in the index and the tree.
+constexpr uint64_t kRecordCostBytes = 88;
+
+uint16_t get_partition_id(std::string_view key) {
+  const auto get_byte = [key](size_t index) {
+    return index < key.size() ? static_cast<uint8_t>(key[index]) : 0;
+  };
+  return static_cast<uint16_t>(get_byte(0) << 8 | get_byte(1));
+}
 
 }  // namespace
 
@@ -21,7 +32,7 @@ class LayeredCursor final : public SeekableCursor {
         applies_erased_ranges_(applies_erased_ranges),
         older_(std::move(older)),
         end_key_(end),
-        end_(items_.lower_bound(WriteBuffer::Item(end, 0))) {
+        end_(items_.lower_bound(WriteBuffer::Item(end))) {
     ++buffer_->cursor_count_;
   }
   LayeredCursor(const LayeredCursor&) = delete;
@@ -42,7 +53,7 @@ class LayeredCursor final : public SeekableCursor {
   }
 
   void seek(std::string_view key) override {
-    item_ = key < end_key_ ? items_.lower_bound(WriteBuffer::Item(key, 0)) : end_;
+    item_ = key < end_key_ ? items_.lower_bound(WriteBuffer::Item(key)) : end_;
     older_->seek(key);
     skip_hidden_keys();
   }
@@ -80,79 +91,111 @@ class LayeredCursor final : public SeekableCursor {
   bool is_at_item_ = false;
 };
 
-WriteBuffer::Item::Item(std::string_view key, uint32_t value_size)
-    : data_(key.data()), key_size_(static_cast<uint32_t>(key.size())), value_size_(value_size) {
+std::optional<std::string_view> WriteBuffer::Record::get_value() const {
+  if (is_erased_) return std::nullopt;
+  return std::string_view(value_data_, value_size_);
+}
+
+WriteBuffer::Item::Item(std::string_view key) : key_(key) {
   key.copy(reinterpret_cast<char*>(prefix_.data()), sizeof(prefix_));
   for (uint64_t& word : prefix_) boost::endian::big_to_native_inplace(word);
 }
 
-std::optional<std::string_view> WriteBuffer::Item::get_value() const {
-  if (value_size_ == kErased) return std::nullopt;
-  return std::string_view(data_ + key_size_, value_size_);
-}
+WriteBuffer::Partition::HashedKey::HashedKey(std::string_view text) : key(text), hash(absl::HashOf(text)) {}
 
 WriteBuffer::Items& WriteBuffer::Partition::sort_items() const {
   const std::lock_guard lock(mutex_);
-  // A batch is mostly sorted, so each key is tried first just after the previous one.
+  std::sort(unsorted_items_.begin(), unsorted_items_.end());
   auto hint = items_.end();
-  for (const Item& item : unsorted_items_) {
-    hint = items_.insert(hint, item);
-    hint->data_ = item.data_;
-    hint->value_size_ = item.value_size_;
-    ++hint;
-  }
-  unsorted_items_.clear();
+  for (const Item& item : unsorted_items_) hint = std::next(items_.insert(hint, item));
+  unsorted_items_ = std::vector<Item>();
   return items_;
 }
 
 std::ranges::subrange<WriteBuffer::Partitions::const_iterator> WriteBuffer::find_partitions(
     std::string_view begin, std::string_view end) const {
-  return {partitions_.lower_bound(Item(begin, 0).get_partition_id()),
-          partitions_.upper_bound(Item(std::max(begin, end), 0).get_partition_id())};
+  return {partitions_.lower_bound(get_partition_id(begin)),
+          partitions_.upper_bound(get_partition_id(std::max(begin, end)))};
 }
 
-std::shared_ptr<const WriteBuffer> WriteBuffer::copy_range(std::shared_ptr<const WriteBuffer> source,
-                                                           std::string_view begin, std::string_view end) {
+std::shared_ptr<const WriteBuffer> WriteBuffer::copy_range(std::string_view begin,
+                                                           std::string_view end) const {
   auto copy = std::make_shared<WriteBuffer>();
-  for (const auto& [partition_id, partition] : source->find_partitions(begin, end)) {
+  for (const auto& [partition_id, partition] : find_partitions(begin, end)) {
     const Items& items = partition.sort_items();
     Partition& copied_partition = copy->partitions_[partition_id];
     for (const Item& item :
-         std::ranges::subrange(items.lower_bound(Item(begin, 0)), items.lower_bound(Item(end, 0))))
-      copied_partition.add_item(item);
+         std::ranges::subrange(items.lower_bound(Item(begin)), items.lower_bound(Item(end))))
+      copy->add_record(copied_partition, item.get_key(), item.get_value());
   }
-  copy->erased_ranges_ = source->erased_ranges_;
-  copy->source_ = std::move(source);
+  copy->erased_ranges_ = erased_ranges_;
   return copy;
 }
 
+WriteBuffer::Record& WriteBuffer::add_record(Partition& partition, std::string_view key,
+                                             std::optional<std::string_view> value) {
+  Record& record = *new (arena_.allocate(sizeof(Record) + key.size(), alignof(Record))) Record();
+  record.key_size_ = static_cast<uint32_t>(key.copy(reinterpret_cast<char*>(&record + 1), key.size()));
+  assign_value(record, value);
+  partition.unsorted_items_.emplace_back(record);
+  size_bytes_ += kRecordCostBytes + key.size();
+  return record;
+}
+
+void WriteBuffer::assign_value(Record& record, std::optional<std::string_view> value) {
+  record.is_erased_ = !value;
+  if (!value) return;
+  record.value_size_ = static_cast<uint32_t>(value->size());
+  if (record.value_size_ > record.value_capacity_) {
+    record.value_capacity_ = record.value_size_;
+    record.value_data_ = static_cast<char*>(arena_.allocate(value->size(), 1));
+    size_bytes_ += value->size();
+  }
+  std::ranges::copy(*value, record.value_data_);
+}
+
+void WriteBuffer::erase_range(std::string_view begin, std::string_view end) {
+  for (const auto& [partition_id, sorted_partition] : find_partitions(begin, end)) {
+    Items& items = sorted_partition.sort_items();
+    const std::ranges::subrange erased_items(items.lower_bound(Item(begin)), items.lower_bound(Item(end)));
+    auto& index = partitions_.at(partition_id).index_;
+    for (const Item& item : erased_items) index.erase(Partition::HashedKey(item.get_key()));
+    items.erase(erased_items.begin(), erased_items.end());
+  }
+  erased_ranges_.push_back({std::string(begin), std::string(end)});
+  size_bytes_ += kRangeCostBytes;
+  written_bytes_ += kRangeCostBytes;
+}
+
 void WriteBuffer::write(std::span<const StoreWrite> batch) {
+  auto partition = partitions_.end();
   for (const auto& [kind, key, value] : batch) {
     if (kind == StoreWrite::Kind::kEraseRange) {
-      for (const auto& [partition_id, partition] : find_partitions(key, value)) {
-        Items& items = partition.sort_items();
-        items.erase(items.lower_bound(Item(key, 0)), items.lower_bound(Item(value, 0)));
-      }
-      erased_ranges_.push_back({std::string(key), std::string(value)});
-      size_bytes_ += kRangeCostBytes;
+      erase_range(key, value);
       continue;
     }
-    char* const data = static_cast<char*>(arena_.allocate(key.size() + value.size(), 1));
-    std::ranges::copy(value, std::ranges::copy(key, data).out);
-    const Item item({data, key.size()},
-                    kind == StoreWrite::Kind::kPut ? static_cast<uint32_t>(value.size()) : Item::kErased);
-    partitions_[item.get_partition_id()].add_item(item);
-    size_bytes_ += key.size() + value.size() + 3 * sizeof(Item) / 2;
+    if (const uint16_t partition_id = get_partition_id(key);
+        partition == partitions_.end() || partition->first != partition_id)
+      partition = partitions_.try_emplace(partition_id).first;
+    const auto new_value = kind == StoreWrite::Kind::kPut ? std::optional(value) : std::nullopt;
+    const Partition::HashedKey hashed_key(key);
+    bool is_new = false;
+    const auto entry = partition->second.index_.lazy_emplace(hashed_key, [&](const auto& construct_entry) {
+      is_new = true;
+      construct_entry(
+          Partition::IndexEntry{&add_record(partition->second, hashed_key.key, new_value), hashed_key.hash});
+    });
+    if (!is_new) assign_value(*entry->record, new_value);
+    written_bytes_ += kRecordCostBytes + key.size() + value.size();
   }
 }
 
-const WriteBuffer::Item* WriteBuffer::find_item(std::string_view key) const {
-  const Item item(key, 0);
-  const auto partition = partitions_.find(item.get_partition_id());
+const WriteBuffer::Record* WriteBuffer::find_record(std::string_view key) const {
+  const auto partition = partitions_.find(get_partition_id(key));
   if (partition == partitions_.end()) return nullptr;
-  const Items& items = partition->second.sort_items();
-  const auto iterator = items.find(item);
-  return iterator == items.end() ? nullptr : &*iterator;
+  const auto& index = partition->second.index_;
+  const auto entry = index.find(Partition::HashedKey(key));
+  return entry == index.end() ? nullptr : entry->record;
 }
 
 const WriteBuffer::Range* WriteBuffer::find_erased_range(std::string_view key) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <array>
 #include <atomic>
@@ -21,35 +22,48 @@ class SeekableCursor : public StoreCursor {
 };
 
 // Recent writes in memory, above an older layer of the store. Several threads may read it once nobody writes
-// it.
+// it. A write of a key that it holds replaces the value in place (journal/811-overwrites-in-the-buffer.md).
 class WriteBuffer {
  public:
-  // The latest write of one key.
-  class Item {
+  // The latest write of one key. The key follows it in memory.
+  class Record {
    public:
-    // `key` is followed in memory by its value.
-    Item(std::string_view key, uint32_t value_size);
-
-    std::string_view get_key() const { return {data_, key_size_}; }
-    uint16_t get_partition_id() const { return prefix_[0] >> 48; }
+    std::string_view get_key() const { return {reinterpret_cast<const char*>(this + 1), key_size_}; }
     // Absent for an erasure.
     std::optional<std::string_view> get_value() const;
+
+   private:
+    friend class WriteBuffer;
+
+    char* value_data_ = nullptr;
+    uint32_t value_size_ = 0;
+    uint32_t value_capacity_ = 0;
+    uint32_t key_size_ = 0;
+    bool is_erased_ = false;
+  };
+
+  // A record in the order of the keys, or without one the bound of a search.
+  class Item {
+   public:
+    explicit Item(const Record& record) : Item(record.get_key()) {}
+    explicit Item(std::string_view key);
+
+    std::string_view get_key() const { return key_; }
+    // Requires a record.
+    std::optional<std::string_view> get_value() const {
+      return (reinterpret_cast<const Record*>(key_.data()) - 1)->get_value();
+    }
 
     friend bool operator<(const Item& left, const Item& right) {
       if (left.prefix_[0] != right.prefix_[0]) return left.prefix_[0] < right.prefix_[0];
       if (left.prefix_[1] != right.prefix_[1]) return left.prefix_[1] < right.prefix_[1];
-      return left.get_key() < right.get_key();
+      return left.key_ < right.key_;
     }
 
    private:
-    friend class WriteBuffer;
-    static constexpr uint32_t kErased = UINT32_MAX;
-
     // The first bytes of the key as numbers, so that most comparisons touch no other memory.
     std::array<uint64_t, 2> prefix_{};
-    mutable const char* data_;
-    uint32_t key_size_;
-    mutable uint32_t value_size_;
+    std::string_view key_;
   };
 
   struct Range {
@@ -59,30 +73,52 @@ class WriteBuffer {
 
   using Items = absl::btree_set<Item, std::less<>, std::pmr::polymorphic_allocator<Item>>;
 
-  // The items whose keys have the same first two bytes, and so belong to one group. They are sorted only when
-  // they are read, which on a follower happens once, on the thread that writes the table.
+  // The records whose keys have the same first two bytes, and so belong to one group. They are sorted only
+  // for a scan, which on a follower happens once, on the thread that writes the table.
   class Partition {
    public:
-    void add_item(const Item& item) { unsorted_items_.push_back(item); }
     Items& sort_items() const;
 
    private:
+    friend class WriteBuffer;
+
+    struct HashedKey {
+      explicit HashedKey(std::string_view text);
+
+      std::string_view key;
+      size_t hash;
+    };
+    struct IndexEntry {
+      Record* record;
+      size_t hash;  // So that the index grows without reading the keys.
+    };
+    struct IndexFunctions {
+      using is_transparent = void;
+
+      size_t operator()(const auto& key_or_entry) const { return key_or_entry.hash; }
+      bool operator()(const IndexEntry& left, const IndexEntry& right) const {
+        return left.record == right.record;
+      }
+      bool operator()(const IndexEntry& entry, const HashedKey& key) const {
+        return entry.hash == key.hash && entry.record->get_key() == key.key;
+      }
+    };
+
+    absl::flat_hash_set<IndexEntry, IndexFunctions, IndexFunctions> index_;
     mutable std::mutex mutex_;
-    mutable std::vector<Item> unsorted_items_;  // Newer than `items_`. Oldest first.
+    mutable std::vector<Item> unsorted_items_;  // Those that `items_` lacks.
     std::pmr::monotonic_buffer_resource arena_;
     mutable Items items_{&arena_};
   };
 
   using Partitions = std::map<uint16_t, Partition>;
 
-  // Returns the present writes of `source` in [begin, end). The result shares their keys and values, and
-  // other threads may read it while `source` is written.
-  static std::shared_ptr<const WriteBuffer> copy_range(std::shared_ptr<const WriteBuffer> source,
-                                                       std::string_view begin, std::string_view end);
+  // Returns a copy of the writes in [begin, end), for cursors only.
+  std::shared_ptr<const WriteBuffer> copy_range(std::string_view begin, std::string_view end) const;
 
   void write(std::span<const StoreWrite> batch);
   // Returns null if the buffer has no put or erasure of exactly this key.
-  const Item* find_item(std::string_view key) const;
+  const Record* find_record(std::string_view key) const;
   // The ranges hide the older layer, but not this buffer's items.
   const Range* find_erased_range(std::string_view key) const;
 
@@ -92,16 +128,22 @@ class WriteBuffer {
                                                                     std::string_view end) const;
   const std::vector<Range>& get_erased_ranges() const { return erased_ranges_; }
   uint64_t get_size_bytes() const { return size_bytes_; }
+  // The same, as if every write had a new key.
+  uint64_t get_written_bytes() const { return written_bytes_; }
   bool has_cursors() const { return cursor_count_ > 0; }
 
  private:
   friend class LayeredCursor;
 
-  std::shared_ptr<const WriteBuffer> source_;  // Of copy_range().
+  Record& add_record(Partition& partition, std::string_view key, std::optional<std::string_view> value);
+  void assign_value(Record& record, std::optional<std::string_view> value);
+  void erase_range(std::string_view begin, std::string_view end);
+
   std::pmr::monotonic_buffer_resource arena_;
   Partitions partitions_;
   std::vector<Range> erased_ranges_;
   uint64_t size_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
   mutable std::atomic<uint32_t> cursor_count_ = 0;
 };
 
