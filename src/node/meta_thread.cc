@@ -18,6 +18,7 @@
 #include "node/version_follower.h"
 #include "protocol/meta_probe_messages.h"
 #include "raft/incarnation.h"
+#include "replica/entry_policy.h"
 #include "root/service.h"
 #include "runtime/task_group.h"
 
@@ -117,7 +118,7 @@ class MetaThread {
   }
 
   // One term of one group. A shard needs the cluster map, so its service waits for the connection.
-  class GroupService final : public LeaderService {
+  class GroupService final : public LeaderService, public EntryPolicy {
    public:
     GroupService(MetaThread& thread, Leadership& leadership)
         : thread_(thread), shard_id_(leadership.get_shard_id()) {
@@ -127,6 +128,11 @@ class MetaThread {
 
     void flush_deferred_writes(Transaction& transaction) override {
       if (service_) service_->flush_deferred_writes(transaction);
+    }
+
+    bool may_compress_entries() const override {
+      return thread_.connection_ &&
+             is_feature_enabled(Feature::kFormatVersion6, thread_.connection_->get_map()->format_version);
     }
 
    private:

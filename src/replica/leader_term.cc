@@ -37,6 +37,11 @@ LeaderTerm::LeaderTerm(Options options, raft::Node& node, GroupStore& store,
   batches_.emplace_back().sequence = 1;
 }
 
+void LeaderTerm::start_service(const LeaderServiceFactory& factory) {
+  service_ = factory(*this);
+  entry_policy_ = dynamic_cast<const EntryPolicy*>(service_.get());
+}
+
 Transaction& LeaderTerm::begin_transaction() {
   RIDGE_ASSERT(!is_group_blocked(options_.shard_id));
   required_batch_ = 0;
@@ -178,9 +183,11 @@ void LeaderTerm::seal_batch() {
   if (committed_batch_ + 1 < batch.sequence && is_small(batch)) return;
   const DomainScope scope(get_task_domain(options_.shard_id));
   if (service_ && !run_checked([this] { service_->flush_deferred_writes(begin_transaction()); })) return;
+  const bool may_compress = entry_policy_ != nullptr && entry_policy_->may_compress_entries();
   std::string list;
   const auto append_fragment = [&](bool is_continued) {
-    batch.last_index = node_.append_entry(Bytes::copy_from(list), is_continued);
+    batch.last_index =
+        node_.append_entry(may_compress ? compress_write_list(list) : Bytes::copy_from(list), is_continued);
     list.clear();
   };
   list.reserve(std::min(batch.size_bytes, options_.fragment_bytes));

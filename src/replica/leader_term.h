@@ -8,6 +8,7 @@
 
 #include "raft/node.h"
 #include "replica/commit_monitor.h"
+#include "replica/entry_policy.h"
 #include "replica/group_store.h"
 #include "replica/transaction.h"
 #include "runtime/synchronization.h"
@@ -28,7 +29,7 @@ class LeaderTerm final : public Leadership, private Transaction {
   // seal_batch() and report_progress().
   LeaderTerm(Options options, raft::Node& node, GroupStore& store, std::function<void()> request_processing);
 
-  void start_service(const LeaderServiceFactory& factory) { service_ = factory(*this); }
+  void start_service(const LeaderServiceFactory& factory);
   // The next two functions must not be called once the term has ended.
   // Appends the open batch to the log, unless it is empty or should grow further.
   void seal_batch();
@@ -109,6 +110,7 @@ class LeaderTerm final : public Leadership, private Transaction {
   std::array<Condition, 2> read_confirmed_;  // By the parity of the read sequence number.
 
   std::unique_ptr<LeaderService> service_;
+  const EntryPolicy* entry_policy_ = nullptr;  // `service_`, or null.
 };
 
 }  // namespace ridge

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/assertion.h"
 #include "base/checksum.h"
 #include "base/simulation_hooks.h"
 #include "replica/write_list.h"
@@ -158,12 +159,18 @@ Task<bool> Replica::apply_entries() {
   uint64_t index = applied_index;
   uint64_t batch_end_index = batch_end_index_;
   std::vector<Bytes> write_lists;
-  while (log.count_bytes(applied_index, index) < context_.options.fragment_bytes) {
+  uint64_t expansion_bytes = 0;
+  while (log.count_bytes(applied_index, index) + expansion_bytes < context_.options.fragment_bytes) {
     if (batch_end_index <= index) batch_end_index = find_batch_end(index + 1);
     if (batch_end_index <= index) break;
     const raft::Entry& entry = log.get_entry(++index);
     // A batch whose last entry is continued was cut off by a change of leader.
-    if (!log.get_entry(batch_end_index).is_continued) write_lists.push_back(entry.data.flatten());
+    if (!log.get_entry(batch_end_index).is_continued) {
+      Result<Bytes> list = decompress_write_list(entry.data.flatten());
+      RIDGE_ASSERT(list.has_value(), "group {}, entry {}: {}", shard_id_, index, list.error().message);
+      expansion_bytes += list->size() - entry.data.size();
+      write_lists.push_back(std::move(*list));
+    }
     if (entry.is_digest_point) break;
   }
   if (index == applied_index) co_return false;

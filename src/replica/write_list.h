@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/bytes.h"
 #include "base/result.h"
 #include "replica/store.h"
 
@@ -20,6 +21,12 @@ void append_write(std::string& list, std::string_view key, std::optional<std::st
 Status visit_writes(
     std::string_view list,
     absl::FunctionRef<void(std::string_view key, std::optional<std::string_view> value)> visitor);
+
+// Returns the data of a log entry for `list`: its compressed form, or a copy if that would save little. The
+// compressed form exists since format version 6.
+Bytes compress_write_list(std::string_view list);
+// Returns `data` itself if it is not compressed. Fails with kCorrupt if the compressed form is malformed.
+Result<Bytes> decompress_write_list(Bytes data);
 
 // Returns the cursor's next pairs as puts, until they hold `max_bytes`. Each key loses its first
 // `prefix_size` bytes.

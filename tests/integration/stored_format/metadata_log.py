@@ -7,6 +7,8 @@ from pathlib import Path
 
 BATCH_HEADER = struct.Struct("<4s20xQQ8x")
 BLOCK_SIZE = 4096
+COMPRESSION_MARKER = b"\xff\xff\xff\x7f"
+COMPRESSION_HEADER_SIZE = 8
 
 
 def read_varint(data: bytes, offset: int) -> tuple[int, int]:
@@ -27,6 +29,29 @@ def list_field_values(message: bytes, field_number: int) -> Iterator:
             value, offset = message[offset:offset + value], offset + value
         if tag >> 3 == field_number:
             yield value
+
+
+def read_lz4_length(block: bytes, offset: int, length: int) -> tuple[int, int]:
+    is_continued = length == 15
+    while is_continued:
+        length, is_continued, offset = length + block[offset], block[offset] == 255, offset + 1
+    return length, offset
+
+
+def decompress_lz4_block(block: bytes) -> bytes:
+    output = bytearray()
+    offset = 0
+    while True:
+        token = block[offset]
+        literal_length, offset = read_lz4_length(block, offset + 1, token >> 4)
+        output += block[offset:offset + literal_length]
+        offset += literal_length
+        if offset == len(block):
+            return bytes(output)
+        distance = int.from_bytes(block[offset:offset + 2], "little")
+        match_length, offset = read_lz4_length(block, offset + 2, token & 15)
+        for _ in range(match_length + 4):
+            output.append(output[-distance])
 
 
 def parse_write_list(data: bytes) -> Iterator[tuple[bytes, bool]]:
@@ -98,7 +123,10 @@ class LogReader:
             shard_id = next(list_field_values(group, 1), 0)
             for entry in list_field_values(next(list_field_values(group, 2), b""), 5):
                 end_offset = offset + next(list_field_values(entry, 2), 0)
-                for key, is_written in parse_write_list(data[offset:end_offset]):
+                write_list = data[offset:end_offset]
+                if write_list.startswith(COMPRESSION_MARKER):
+                    write_list = decompress_lz4_block(write_list[COMPRESSION_HEADER_SIZE:])
+                for key, is_written in parse_write_list(write_list):
                     update = self._keys.add if is_written else self._keys.discard
                     update((shard_id, key))
                 offset = end_offset
