@@ -83,7 +83,7 @@ InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_loc
   for (const SessionId session_id : shard_.get_sessions().list_sessions_keeping_files_open()) {
     unreported_session_ids_.insert(session_id);
   }
-  for (const auto& [open, state] : stored_opens_.get_opens()) {
+  for (const auto& [open, state] : stored_opens_.list_opens()) {
     const auto [session_id, inode_id] = open;
     if (!unreported_session_ids_.contains(session_id)) continue;
     record_open(session_id, inode_id, TimePoint::min());

@@ -99,7 +99,8 @@ class InodeLifetime {
   absl::btree_set<InodeId> orphan_ids_;
   absl::btree_set<InodeId> candidate_ids_;  // Orphans that may no longer be open.
   Condition candidates_changed_;
-  StoredOpens stored_opens_{shard_.get_leadership(), std::bind_front(&InodeLifetime::get_open_state, this)};
+  StoredOpens stored_opens_{shard_.get_leadership(), [this] { return shard_.get_map().format_version; },
+                            std::bind_front(&InodeLifetime::get_open_state, this)};
   TaskGroup tasks_;
 };
 
