@@ -23,6 +23,7 @@
 #include "replica/block_verifier.h"
 #include "replica/empty_ranges.h"
 #include "replica/io_error_recorder.h"
+#include "replica/read_cache.h"
 #include "replica/rocksdb_environment.h"
 #include "replica/write_buffer.h"
 #include "replica/write_list.h"
@@ -226,10 +227,16 @@ class RocksDbStore final : public KeyValueStore {
         return std::optional<std::string>(record->get_value());
       if (buffer.find_erased_range(key) != nullptr) return std::nullopt;
     }
+    // A later write of the key stays in a buffer until this count rises, which can happen during a slow read.
+    const uint64_t table_version = ingested_count_;
+    if (const std::string* value = read_cache_.find_value(key, table_version)) return *value;
     std::string value;
     const rocksdb::Status status = database_->Get(read_options_, key, &value);
     if (status.IsNotFound()) return std::nullopt;
-    if (!status.ok()) handle_read_failure_(check_status(status).error());
+    if (status.ok())
+      read_cache_.insert_value(key, value, table_version);
+    else
+      handle_read_failure_(check_status(status).error());
     return value;
   }
 
@@ -429,6 +436,7 @@ class RocksDbStore final : public KeyValueStore {
   std::shared_ptr<WriteBuffer> buffer_ = std::make_shared<WriteBuffer>();
   std::deque<FullBuffer> full_buffers_;  // Oldest first.
   uint64_t ingested_count_ = 0;
+  ReadCache read_cache_;
   EmptyRanges empty_ranges_;
   std::atomic<bool> is_closing_ = false;
   bool has_unreclaimed_erasures_ = true;
