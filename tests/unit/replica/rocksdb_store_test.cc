@@ -6,6 +6,7 @@
 
 #include "base/key_encoding.h"
 #include "replica/store.h"
+#include "replica/write_buffer.h"
 #include "replica/write_list.h"
 #include "runtime/real/real_runtime.h"
 #include "unit/replica/store_model.h"
@@ -128,6 +129,64 @@ TEST_F(RocksDbStoreTest, NewStoreLogsNoWarning) {
 }
 
 TEST_F(RocksDbStoreTest, RefusesSecondOpen) { EXPECT_ERROR(open_rocksdb_store(directory_), ErrorCode::kIo); }
+
+TEST_F(RocksDbStoreTest, RepeatedReadSeesEachFlushedWrite) {
+  for (const std::string_view value : {"first", "second"}) {
+    const StoreWrite write{.key = "key", .value = value};
+    runtime_.run(write_to_store(*store_, {&write, 1}));
+    EXPECT_EQ(store_->get("key"), value);
+    ASSERT_OK(runtime_.run(store_->flush()));
+    for (int count = 0; count < 2; ++count) EXPECT_EQ(store_->get("key"), value);
+  }
+  const StoreWrite erasure{StoreWrite::Kind::kEraseRange, "k", "l"};
+  runtime_.run(write_to_store(*store_, {&erasure, 1}));
+  EXPECT_EQ(store_->get("key"), std::nullopt);
+  ASSERT_OK(runtime_.run(store_->flush()));
+  EXPECT_EQ(store_->get("key"), std::nullopt);
+}
+
+TEST(WriteBuffer, OverwritesTakeNoMemory) {
+  const StoreWrite batch[] = {{.key = "key", .value = "long value"},
+                              {.kind = StoreWrite::Kind::kErase, .key = "key"},
+                              {.key = "key", .value = "short"}};
+  WriteBuffer buffer;
+  buffer.write(std::span(batch).first(1));
+  const uint64_t size_bytes = buffer.get_size_bytes();
+  buffer.write(batch);
+  EXPECT_EQ(buffer.get_size_bytes(), size_bytes);
+  EXPECT_EQ(buffer.find_record("key")->get_value(), "short");
+}
+
+std::string make_repetitive_list() {
+  std::string list;
+  for (uint32_t number = 0; number < 100; ++number)
+    append_write(list, make_key('k', number), "the same long value");
+  return list;
+}
+
+TEST(WriteList, CompressesOnlyIfThatSavesSpace) {
+  const std::string list = make_repetitive_list();
+  const Bytes data = compress_write_list(list);
+  EXPECT_LT(data.size(), list.size() / 2);
+  EXPECT_EQ(decompress_write_list(data)->view(), list);
+  // A program of format version 5 must not take it for other writes.
+  EXPECT_ERROR(visit_writes(data.view(), [](auto, auto) { ADD_FAILURE(); }), ErrorCode::kCorrupt);
+
+  std::string random_value(4 * kKiB, 0);
+  std::ranges::generate(random_value, std::mt19937());
+  std::string random_list;
+  append_write(random_list, "key", random_value);
+  for (const std::string& plain_list : {random_list, std::string()}) {
+    EXPECT_EQ(compress_write_list(plain_list).view(), plain_list);
+    EXPECT_EQ(decompress_write_list(Bytes::copy_from(plain_list))->view(), plain_list);
+  }
+}
+
+TEST(WriteList, ReportsTruncatedCompressedList) {
+  const Bytes data = compress_write_list(make_repetitive_list());
+  for (size_t size = sizeof(uint32_t); size < data.size(); ++size)
+    EXPECT_ERROR(decompress_write_list(data.slice(0, size)), ErrorCode::kCorrupt);
+}
 
 TEST(WriteList, ReportsTruncatedList) {
   std::string list;
