@@ -39,7 +39,7 @@ class ReadCache {
 
   static size_t get_slot_index(std::string_view key) { return absl::HashOf(key) % kSlotCount; }
 
-  std::vector<Slot> slots_{kSlotCount};
+  std::vector<Slot> slots_ = std::vector<Slot>(kSlotCount);
 };
 
 }  // namespace ridge

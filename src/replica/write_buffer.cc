@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 
 #include <algorithm>
+#include <bit>
 #include <boost/endian/conversion.hpp>
 
 namespace ridge {
@@ -10,8 +11,10 @@ namespace {
 
 // Few are allowed in one buffer, because every read searches them linearly.
 constexpr uint64_t kRangeCostBytes = 512 * kKiB;
-// The record, and its slots in the index and the tree.
-constexpr uint64_t kRecordCostBytes = 88;
+// The record, and its slots in the hash table and the tree.
+constexpr uint64_t kRecordCostBytes = 104;
+// This many writes wait for their cache misses together.
+constexpr size_t kPrefetchCount = 32;
 
 uint16_t get_partition_id(std::string_view key) {
   const auto get_byte = [key](size_t index) {
@@ -101,7 +104,30 @@ WriteBuffer::Item::Item(std::string_view key) : key_(key) {
   for (uint64_t& word : prefix_) boost::endian::big_to_native_inplace(word);
 }
 
-WriteBuffer::Partition::HashedKey::HashedKey(std::string_view text) : key(text), hash(absl::HashOf(text)) {}
+size_t WriteBuffer::Partition::find_slot(std::string_view key, size_t hash) const {
+  for (size_t index = hash;; ++index) {
+    index &= slots_.size() - 1;
+    const Slot& slot = slots_[index];
+    if (slot.record == nullptr || (slot.hash == hash && slot.record->get_key() == key)) return index;
+  }
+}
+
+void WriteBuffer::Partition::reserve_slots(size_t new_record_count) {
+  const size_t slot_count = 2 * (record_count_ + new_record_count);
+  if (slot_count > slots_.size()) rebuild_slots(std::bit_ceil(slot_count), {}, {});
+}
+
+void WriteBuffer::Partition::rebuild_slots(size_t slot_count, std::string_view begin, std::string_view end) {
+  record_count_ = 0;
+  for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(slot_count))) {
+    if (slot.record == nullptr) continue;
+    if (!end.empty() && begin <= slot.record->get_key() && slot.record->get_key() < end) continue;
+    size_t index = slot.hash & (slot_count - 1);
+    while (slots_[index].record != nullptr) index = (index + 1) & (slot_count - 1);
+    slots_[index] = slot;
+    ++record_count_;
+  }
+}
 
 WriteBuffer::Items& WriteBuffer::Partition::sort_items() const {
   const std::lock_guard lock(mutex_);
@@ -155,47 +181,64 @@ void WriteBuffer::assign_value(Record& record, std::optional<std::string_view> v
 }
 
 void WriteBuffer::erase_range(std::string_view begin, std::string_view end) {
-  for (const auto& [partition_id, sorted_partition] : find_partitions(begin, end)) {
-    Items& items = sorted_partition.sort_items();
-    const std::ranges::subrange erased_items(items.lower_bound(Item(begin)), items.lower_bound(Item(end)));
-    auto& index = partitions_.at(partition_id).index_;
-    for (const Item& item : erased_items) index.erase(Partition::HashedKey(item.get_key()));
-    items.erase(erased_items.begin(), erased_items.end());
+  for (auto& [partition_id, partition] : partitions_) {
+    if (partition_id < get_partition_id(begin) || partition_id > get_partition_id(end)) continue;
+    Items& items = partition.sort_items();
+    const size_t old_size = items.size();
+    items.erase(items.lower_bound(Item(begin)), items.lower_bound(Item(end)));
+    if (items.size() < old_size) partition.rebuild_slots(partition.slots_.size(), begin, end);
   }
   erased_ranges_.push_back({std::string(begin), std::string(end)});
   size_bytes_ += kRangeCostBytes;
   written_bytes_ += kRangeCostBytes;
 }
 
-void WriteBuffer::write(std::span<const StoreWrite> batch) {
-  auto partition = partitions_.end();
-  for (const auto& [kind, key, value] : batch) {
-    if (kind == StoreWrite::Kind::kEraseRange) {
-      erase_range(key, value);
-      continue;
-    }
-    if (const uint16_t partition_id = get_partition_id(key);
-        partition == partitions_.end() || partition->first != partition_id)
-      partition = partitions_.try_emplace(partition_id).first;
+void WriteBuffer::write_keys(Partition& partition, std::span<const StoreWrite> writes) {
+  partition.reserve_slots(writes.size());
+  std::array<size_t, kPrefetchCount> hashes{};
+  for (size_t index = 0; index < writes.size(); ++index) {
+    hashes[index] = absl::HashOf(writes[index].key);
+    __builtin_prefetch(&partition.get_first_slot(hashes[index]));
+  }
+  for (const size_t hash : std::span(hashes).first(writes.size())) {
+    if (const Partition::Slot& slot = partition.get_first_slot(hash); slot.hash == hash)
+      __builtin_prefetch(slot.record);
+  }
+  for (size_t index = 0; index < writes.size(); ++index) {
+    const auto& [kind, key, value] = writes[index];
     const auto new_value = kind == StoreWrite::Kind::kPut ? std::optional(value) : std::nullopt;
-    const Partition::HashedKey hashed_key(key);
-    bool is_new = false;
-    const auto entry = partition->second.index_.lazy_emplace(hashed_key, [&](const auto& construct_entry) {
-      is_new = true;
-      construct_entry(
-          Partition::IndexEntry{&add_record(partition->second, hashed_key.key, new_value), hashed_key.hash});
-    });
-    if (!is_new) assign_value(*entry->record, new_value);
+    Partition::Slot& slot = partition.slots_[partition.find_slot(key, hashes[index])];
+    if (slot.record != nullptr) {
+      assign_value(*slot.record, new_value);
+    } else {
+      slot = {&add_record(partition, key, new_value), hashes[index]};
+      ++partition.record_count_;
+    }
     written_bytes_ += kRecordCostBytes + key.size() + value.size();
   }
 }
 
+void WriteBuffer::write(std::span<const StoreWrite> batch) {
+  for (size_t count = 0; !batch.empty(); batch = batch.subspan(count)) {
+    count = 1;
+    if (batch.front().kind == StoreWrite::Kind::kEraseRange) {
+      erase_range(batch.front().key, batch.front().value);
+      continue;
+    }
+    const uint16_t partition_id = get_partition_id(batch.front().key);
+    while (count < std::min(batch.size(), kPrefetchCount) &&
+           batch[count].kind != StoreWrite::Kind::kEraseRange &&
+           get_partition_id(batch[count].key) == partition_id)
+      ++count;
+    write_keys(partitions_[partition_id], batch.first(count));
+  }
+}
+
 const WriteBuffer::Record* WriteBuffer::find_record(std::string_view key) const {
-  const auto partition = partitions_.find(get_partition_id(key));
-  if (partition == partitions_.end()) return nullptr;
-  const auto& index = partition->second.index_;
-  const auto entry = index.find(Partition::HashedKey(key));
-  return entry == index.end() ? nullptr : entry->record;
+  const auto entry = partitions_.find(get_partition_id(key));
+  if (entry == partitions_.end()) return nullptr;
+  const Partition& partition = entry->second;
+  return partition.slots_[partition.find_slot(key, absl::HashOf(key))].record;
 }
 
 const WriteBuffer::Range* WriteBuffer::find_erased_range(std::string_view key) const {

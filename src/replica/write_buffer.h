@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <array>
 #include <atomic>
@@ -82,29 +81,22 @@ class WriteBuffer {
    private:
     friend class WriteBuffer;
 
-    struct HashedKey {
-      explicit HashedKey(std::string_view text);
-
-      std::string_view key;
-      size_t hash;
-    };
-    struct IndexEntry {
-      Record* record;
-      size_t hash;  // So that the index grows without reading the keys.
-    };
-    struct IndexFunctions {
-      using is_transparent = void;
-
-      size_t operator()(const auto& key_or_entry) const { return key_or_entry.hash; }
-      bool operator()(const IndexEntry& left, const IndexEntry& right) const {
-        return left.record == right.record;
-      }
-      bool operator()(const IndexEntry& entry, const HashedKey& key) const {
-        return entry.hash == key.hash && entry.record->get_key() == key.key;
-      }
+    // An open-addressing hash table. Abseil's cannot prefetch the record, and its misses took 3% of a node's
+    // CPU time.
+    struct Slot {
+      Record* record = nullptr;
+      size_t hash = 0;
     };
 
-    absl::flat_hash_set<IndexEntry, IndexFunctions, IndexFunctions> index_;
+    // Returns the index of the slot of `key`, or of the free slot for it.
+    size_t find_slot(std::string_view key, size_t hash) const;
+    const Slot& get_first_slot(size_t hash) const { return slots_[hash & (slots_.size() - 1)]; }
+    void reserve_slots(size_t new_record_count);
+    // Keeps the records whose keys are outside [begin, end).
+    void rebuild_slots(size_t slot_count, std::string_view begin, std::string_view end);
+
+    std::vector<Slot> slots_ = std::vector<Slot>(1);  // A power of two, of which at most half are used.
+    size_t record_count_ = 0;
     mutable std::mutex mutex_;
     mutable std::vector<Item> unsorted_items_;  // Those that `items_` lacks.
     std::pmr::monotonic_buffer_resource arena_;
@@ -137,6 +129,8 @@ class WriteBuffer {
 
   Record& add_record(Partition& partition, std::string_view key, std::optional<std::string_view> value);
   void assign_value(Record& record, std::optional<std::string_view> value);
+  // Takes at most kPrefetchCount puts and erasures of keys in `partition`.
+  void write_keys(Partition& partition, std::span<const StoreWrite> writes);
   void erase_range(std::string_view begin, std::string_view end);
 
   std::pmr::monotonic_buffer_resource arena_;
