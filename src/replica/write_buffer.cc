@@ -11,8 +11,8 @@ namespace {
 
 // Few are allowed in one buffer, because every read searches them linearly.
 constexpr uint64_t kRangeCostBytes = 512 * kKiB;
-// The record, and its slots in the hash table and the tree.
-constexpr uint64_t kRecordCostBytes = 104;
+// The least memory of a record and its slot, apart from the key and the value.
+constexpr uint64_t kRecordCostBytes = 48;
 // This many writes wait for their cache misses together.
 constexpr size_t kPrefetchCount = 32;
 
@@ -113,7 +113,7 @@ size_t WriteBuffer::Partition::find_slot(std::string_view key, size_t hash) cons
 }
 
 void WriteBuffer::Partition::reserve_slots(size_t new_record_count) {
-  const size_t slot_count = 2 * (record_count_ + new_record_count);
+  const size_t slot_count = (record_count_ + new_record_count) * 4 / 3 + 1;
   if (slot_count > slots_.size()) rebuild_slots(std::bit_ceil(slot_count), {}, {});
 }
 
@@ -131,10 +131,12 @@ void WriteBuffer::Partition::rebuild_slots(size_t slot_count, std::string_view b
 
 WriteBuffer::Items& WriteBuffer::Partition::sort_items() const {
   const std::lock_guard lock(mutex_);
-  std::sort(unsorted_items_.begin(), unsorted_items_.end());
+  std::vector<Item> new_items;
+  new_items.reserve(unsorted_records_.size());
+  for (const Record* record : std::exchange(unsorted_records_, {})) new_items.emplace_back(*record);
+  std::sort(new_items.begin(), new_items.end());
   auto hint = items_.end();
-  for (const Item& item : unsorted_items_) hint = std::next(items_.insert(hint, item));
-  unsorted_items_ = std::vector<Item>();
+  for (const Item& item : new_items) hint = std::next(items_.insert(hint, item));
   return items_;
 }
 
@@ -163,7 +165,7 @@ WriteBuffer::Record& WriteBuffer::add_record(Partition& partition, std::string_v
   Record& record = *new (arena_.allocate(sizeof(Record) + key.size(), alignof(Record))) Record();
   record.key_size_ = static_cast<uint32_t>(key.copy(reinterpret_cast<char*>(&record + 1), key.size()));
   assign_value(record, value);
-  partition.unsorted_items_.emplace_back(record);
+  partition.unsorted_records_.push_back(&record);
   size_bytes_ += kRecordCostBytes + key.size();
   return record;
 }

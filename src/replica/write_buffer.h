@@ -95,10 +95,10 @@ class WriteBuffer {
     // Keeps the records whose keys are outside [begin, end).
     void rebuild_slots(size_t slot_count, std::string_view begin, std::string_view end);
 
-    std::vector<Slot> slots_ = std::vector<Slot>(1);  // A power of two, of which at most half are used.
+    std::vector<Slot> slots_ = std::vector<Slot>(1);  // A power of two, of which at most three quarters are used.
     size_t record_count_ = 0;
     mutable std::mutex mutex_;
-    mutable std::vector<Item> unsorted_items_;  // Those that `items_` lacks.
+    mutable std::vector<const Record*> unsorted_records_;  // Those that `items_` lacks.
     std::pmr::monotonic_buffer_resource arena_;
     mutable Items items_{&arena_};
   };
