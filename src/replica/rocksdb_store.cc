@@ -34,6 +34,8 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxFullBufferCount = 3;
+// A buffer takes at most this multiple of its size in writes, which a restart may have to replay.
+constexpr uint64_t kMaxOverwriteFactor = 4;
 // Ingestion waits for compaction beyond this, which stalls the writes once the buffers are full.
 constexpr int kMaxLevelZeroFileCount = 48;
 // During a burst, compaction starts at more files than otherwise. It then takes the burst's CPU time later,
@@ -276,7 +278,9 @@ class RocksDbStore final : public KeyValueStore {
       if (write.kind == StoreWrite::Kind::kPut) empty_ranges_.exclude_key(write.key);
       has_unreclaimed_erasures_ |= write.kind != StoreWrite::Kind::kPut;
     }
-    if (buffer_->get_size_bytes() >= buffer_bytes_) start_ingestion();
+    if (buffer_->get_size_bytes() >= buffer_bytes_ ||
+        buffer_->get_written_bytes() >= kMaxOverwriteFactor * buffer_bytes_)
+      start_ingestion();
     return true;
   }
 

@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kRangeCostBytes = 512 * kKiB;
 // The least memory of a record and its slot, apart from the key and the value.
 constexpr uint64_t kRecordCostBytes = 48;
+// A larger value always takes new memory, so that a few writes cannot add much to the replay after a restart.
+constexpr uint32_t kMaxInPlaceValueBytes = 16 * kKiB;
 // This many writes wait for their cache misses together.
 constexpr size_t kPrefetchCount = 32;
 
@@ -174,7 +176,7 @@ void WriteBuffer::assign_value(Record& record, std::optional<std::string_view> v
   record.is_erased_ = !value;
   if (!value) return;
   record.value_size_ = static_cast<uint32_t>(value->size());
-  if (record.value_size_ > record.value_capacity_) {
+  if (record.value_size_ > std::min(record.value_capacity_, kMaxInPlaceValueBytes)) {
     record.value_capacity_ = record.value_size_;
     record.value_data_ = static_cast<char*>(arena_.allocate(value->size(), 1));
     size_bytes_ += value->size();

@@ -21,7 +21,8 @@ class SeekableCursor : public StoreCursor {
 };
 
 // Recent writes in memory, above an older layer of the store. Several threads may read it once nobody writes
-// it. A write of a key that it holds replaces the value in place (journal/811-overwrites-in-the-buffer.md).
+// it. A write of a key that it holds replaces a small value in place
+// (journal/811-overwrites-in-the-buffer.md).
 class WriteBuffer {
  public:
   // The latest write of one key. The key follows it in memory.
@@ -95,7 +96,8 @@ class WriteBuffer {
     // Keeps the records whose keys are outside [begin, end).
     void rebuild_slots(size_t slot_count, std::string_view begin, std::string_view end);
 
-    std::vector<Slot> slots_ = std::vector<Slot>(1);  // A power of two, of which at most three quarters are used.
+    std::vector<Slot> slots_ =
+        std::vector<Slot>(1);  // A power of two, of which at most three quarters are used.
     size_t record_count_ = 0;
     mutable std::mutex mutex_;
     mutable std::vector<const Record*> unsorted_records_;  // Those that `items_` lacks.

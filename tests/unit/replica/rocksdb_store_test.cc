@@ -145,6 +145,15 @@ TEST_F(RocksDbStoreTest, RepeatedReadSeesEachFlushedWrite) {
   EXPECT_EQ(store_->get("key"), std::nullopt);
 }
 
+TEST_F(RocksDbStoreTest, OverwritesOfOneKeyReachATableWithoutAFlush) {
+  const std::string value(kKiB, 'v');
+  const StoreWrite write{.key = "key", .value = value};
+  // The writes stall until the first of over three full buffers is a table.
+  for (int count = 0; count < 2000; ++count) runtime_.run(write_to_store(*store_, {&write, 1}));
+  reopen_store();
+  EXPECT_EQ(store_->get("key"), value);
+}
+
 TEST(WriteBuffer, OverwritesTakeNoMemory) {
   const StoreWrite batch[] = {{.key = "key", .value = "long value"},
                               {.kind = StoreWrite::Kind::kErase, .key = "key"},
