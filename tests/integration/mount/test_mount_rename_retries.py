@@ -1,0 +1,73 @@
+"""Renames through moved directories that must not depend on a retry which the kernel has used or delayed."""
+
+import errno
+import os
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from harness import repeat_in_background
+from known_issues import check_outcome, mark_known_issue
+from mount_support import mount_in_foreground, open_descriptor, pause_processes, start_python
+from test_mount_move_beside_rename import RENAMER_SCRIPT
+
+CALLER_COUNT = 8
+# The mount recognizes the kernel's retry for 2 s.
+PAUSE_S = 2.2
+
+
+def try_rename(source: Path | str, target: Path, source_descriptor: int | None = None) -> str:
+    try:
+        os.rename(source, target, src_dir_fd=source_descriptor)
+    except OSError as error:
+        return errno.errorcode[error.errno]
+    return "renamed"
+
+
+@mark_known_issue("the repeated lookup of the target returns no temporary node", is_deterministic=False)
+@pytest.mark.parametrize("mode", ["noleases", "leases"])
+def test_rename_to_the_same_name_outlasts_a_pause(start_cluster, mount_point, mode: str) -> None:
+    """The two paths lead through two nodes of the parent, and the kernel has an entry of the target."""
+    cluster = start_cluster(storage_count=1)
+    mount_process, other_root = mount_in_foreground(cluster, mount_point, "-o", mode), cluster.mount()
+    results = set()
+    with ExitStack() as stack:
+        for index in range(CALLER_COUNT):
+            (other_root / f"old/{index}/name").mkdir(parents=True)
+            parent = stack.enter_context(open_descriptor(mount_point / f"old/{index}", os.O_RDONLY))
+            (other_root / f"old/{index}").rename(other_root / str(index))
+            # The lookup of a rename's last name returns a second node.
+            (mount_point / str(index)).rename(mount_point / str(index))
+
+            def rename_to_same_name(path=mount_point / f"{index}/name", parent=parent) -> None:
+                path.stat()
+                results.add(try_rename("name", path, parent))
+
+            stack.enter_context(repeat_in_background(rename_to_same_name))
+        for _ in range(2):
+            time.sleep(0.3)
+            with pause_processes(mount_process.pid):
+                time.sleep(PAUSE_S)
+    assert all(os.listdir(other_root / str(index)) == ["name"] for index in range(CALLER_COUNT))
+    check_outcome(results, {"renamed"})
+
+
+@mark_known_issue("the cycle check refuses a walk that has used its retry", is_deterministic=False)
+def test_walk_that_repeats_after_a_failed_move_is_not_refused(start_cluster) -> None:
+    """The kernel has a leased name below the moved directory, in a child that is no longer there."""
+    cluster = start_cluster(storage_count=1)
+    root, other_root = cluster.mount("-o", "leases"), cluster.mount()
+    with start_python(RENAMER_SCRIPT, root, True) as renamer:
+        assert renamer.stdout.readline() == "ready\n"
+        for index in range(5):
+            top, other_top = root / str(index), other_root / str(index)
+            for path in ("moved/child/leased", "moved/source", "new"):
+                (other_top / path).mkdir(parents=True)
+            with open_descriptor(top / "moved/child", os.O_RDONLY) as child:
+                (other_top / "moved/child").rename(other_top / "child")
+                (other_top / "moved").rename(other_top / "new/moved")
+                for _ in range(20):
+                    os.stat("leased", dir_fd=child)
+                check_outcome(try_rename(top / "new/moved/source", top / "target"), "renamed")
+            assert (other_top / "target").is_dir()
