@@ -23,6 +23,7 @@
 #include "replica/block_verifier.h"
 #include "replica/empty_ranges.h"
 #include "replica/io_error_recorder.h"
+#include "replica/read_cache.h"
 #include "replica/rocksdb_environment.h"
 #include "replica/write_buffer.h"
 #include "replica/write_list.h"
@@ -33,6 +34,8 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxFullBufferCount = 3;
+// A buffer takes at most this multiple of its size in writes, which a restart may have to replay.
+constexpr uint64_t kMaxOverwriteFactor = 4;
 // Ingestion waits for compaction beyond this, which stalls the writes once the buffers are full.
 constexpr int kMaxLevelZeroFileCount = 48;
 // During a burst, compaction starts at more files than otherwise. It then takes the burst's CPU time later,
@@ -222,14 +225,20 @@ class RocksDbStore final : public KeyValueStore {
   std::optional<std::string> get(std::string_view key) override {
     for (size_t age = 0; age <= full_buffers_.size(); ++age) {
       const WriteBuffer& buffer = age == 0 ? *buffer_ : *full_buffers_[full_buffers_.size() - age].buffer;
-      if (const WriteBuffer::Item* item = buffer.find_item(key))
-        return std::optional<std::string>(item->get_value());
+      if (const WriteBuffer::Record* record = buffer.find_record(key))
+        return std::optional<std::string>(record->get_value());
       if (buffer.find_erased_range(key) != nullptr) return std::nullopt;
     }
+    // A later write of the key stays in a buffer until this count rises, which can happen during a slow read.
+    const uint64_t table_version = ingested_count_;
+    if (const std::string* value = read_cache_.find_value(key, table_version)) return *value;
     std::string value;
     const rocksdb::Status status = database_->Get(read_options_, key, &value);
     if (status.IsNotFound()) return std::nullopt;
-    if (!status.ok()) handle_read_failure_(check_status(status).error());
+    if (status.ok())
+      read_cache_.insert_value(key, value, table_version);
+    else
+      handle_read_failure_(check_status(status).error());
     return value;
   }
 
@@ -252,7 +261,7 @@ class RocksDbStore final : public KeyValueStore {
     state->background_status = background_status_;
     state->prefix = prefix;
     state->cursor =
-        make_layered_cursor(WriteBuffer::copy_range(buffer_, prefix, end),
+        make_layered_cursor(buffer_->copy_range(prefix, end),
                             make_immutable_cursor(prefix, end, false, state->record_failure), prefix, end);
     return std::make_unique<RocksDbSnapshot>(snapshot_threads_, std::move(state));
   }
@@ -262,14 +271,16 @@ class RocksDbStore final : public KeyValueStore {
     if (full_buffers_.size() >= kMaxFullBufferCount) return false;
     // Another group is blocked in a scan, whose cursor needs the buffer unchanged.
     if (buffer_->has_cursors()) start_ingestion();
-    const uint64_t old_size_bytes = buffer_->get_size_bytes();
+    const uint64_t old_written_bytes = buffer_->get_written_bytes();
     buffer_->write(batch);
-    unsampled_bytes_ += buffer_->get_size_bytes() - old_size_bytes;
+    unsampled_bytes_ += buffer_->get_written_bytes() - old_written_bytes;
     for (const StoreWrite& write : batch) {
       if (write.kind == StoreWrite::Kind::kPut) empty_ranges_.exclude_key(write.key);
       has_unreclaimed_erasures_ |= write.kind != StoreWrite::Kind::kPut;
     }
-    if (buffer_->get_size_bytes() >= buffer_bytes_) start_ingestion();
+    if (buffer_->get_size_bytes() >= buffer_bytes_ ||
+        buffer_->get_written_bytes() >= kMaxOverwriteFactor * buffer_bytes_)
+      start_ingestion();
     return true;
   }
 
@@ -429,6 +440,7 @@ class RocksDbStore final : public KeyValueStore {
   std::shared_ptr<WriteBuffer> buffer_ = std::make_shared<WriteBuffer>();
   std::deque<FullBuffer> full_buffers_;  // Oldest first.
   uint64_t ingested_count_ = 0;
+  ReadCache read_cache_;
   EmptyRanges empty_ranges_;
   std::atomic<bool> is_closing_ = false;
   bool has_unreclaimed_erasures_ = true;
