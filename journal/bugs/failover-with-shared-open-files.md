@@ -13,7 +13,7 @@ A poll of a mount that is still reclaiming visits nothing, and a file's recalls 
 | Before | 57.8 s |
 | After | 9.7 s |
 
-**Test.** `RangeLeasing.FailoverReclaimsOnlyTheFilesWithBufferedWrites`.
+**Tests.** `RangeLeasing.FailoverReclaimsOnlyTheFilesWithBufferedWrites`, and the planted bug `reclaim-skips-buffered-writes`.
 
 **Cost.** The first write to an idle file after a failover can need one more recall and a log write.
 Each mount still opens each of its files again, and saves wait for that. So the stall is linear in the open files of the shard.

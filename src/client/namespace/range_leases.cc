@@ -194,6 +194,8 @@ Task<Status> RangeLeases::reclaim_file(InodeId inode_id) {
   if (!file) co_return {};
   // The lease would recall that of each other mount that has the file open.
   if (buffers_.has_leased_writes(inode_id)) {
+    RIDGE_RECORD_BRANCH("range lease reclaimed for buffered writes");
+    if (RIDGE_IS_BUG_PLANTED("reclaim-skips-buffered-writes")) co_return {};
     RIDGE_CO_ASSIGN(const LeaseRangeReply reply,
                     co_await send_request(inode_id, *file, RangeLeaseAction::kReclaim, kWholeFile));
     if (reply.incarnation != 0) co_return {};
