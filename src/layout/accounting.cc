@@ -103,13 +103,22 @@ FileLayout clear_chunk_counters(FileLayout layout) {
   return layout;
 }
 
+Status check_primary_mirror(const FileLayout& layout) {
+  const auto can_be_primary = [&](const Mirror& mirror) {
+    return mirror.kind == MirrorKind::kData && get_mirror_state(layout, mirror) == MirrorState::kInSync;
+  };
+  if (std::ranges::any_of(layout.mirrors, can_be_primary)) return {};
+  return make_violation("no writable data mirror holds generation {}", layout.data_generation);
+}
+
+Status check_current_copy(const Chunk& chunk) {
+  if (std::ranges::count(chunk.copies, chunk.generation, &ChunkCopy::generation) > 0) return {};
+  return make_violation("chunk {} has no copy of generation {}", chunk.index, chunk.generation);
+}
+
 Status check_chunks(const FileLayout& layout, std::span<const Chunk> chunks, const ClusterMap& map,
                     FileLayout& recounted_layout) {
-  if (std::ranges::none_of(layout.mirrors, [&](const Mirror& mirror) {
-        return mirror.kind == MirrorKind::kData && get_mirror_state(layout, mirror) == MirrorState::kInSync;
-      })) {
-    return make_violation("no writable data mirror holds generation {}", layout.data_generation);
-  }
+  RIDGE_TRY(check_primary_mirror(layout));
   for (const Chunk& chunk : chunks) account_chunk(recounted_layout, chunk, 1);
   for (const Chunk& chunk : chunks) {
     if (const Status status = check_chunk(layout, chunk, map); !status) {

@@ -17,4 +17,8 @@ Status check_chunks(const FileLayout& layout, std::span<const Chunk> chunks, con
                     FileLayout& recounted_layout);
 Status check_chunk_counters(const FileLayout& layout, const FileLayout& recounted_layout);
 
+// The preconditions of get_primary_mirror() and get_current_copy().
+Status check_primary_mirror(const FileLayout& layout);
+Status check_current_copy(const Chunk& chunk);
+
 }  // namespace ridge

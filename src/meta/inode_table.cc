@@ -1,5 +1,6 @@
 #include "meta/inode_table.h"
 
+#include "layout/accounting.h"
 #include "layout/record_size.h"
 #include "meta/records.h"
 
@@ -10,13 +11,31 @@ constexpr size_t kMaxCachedDirectoryCount = 16384;
 
 std::string make_inode_key(InodeId inode_id) { return make_key(KeyPrefix::kInode, inode_id); }
 
+Error make_quarantine_error(InodeId inode_id) {
+  return make_error(ErrorCode::kCorrupt, "the metadata of inode {} is inconsistent; run 'ridge fsck'",
+                    inode_id);
+}
+
+Result<Inode> decode_inode(InodeId inode_id, std::string_view value) {
+  Result<Inode> inode = decode<Inode>(value);
+  if (!inode) {
+    quarantine_inode(inode_id, inode.error().message);
+    inode = make_quarantine_error(inode_id);
+  } else if (inode->type == FileType::kRegular) {
+    last_read_inode_id = inode_id;
+  }
+  return inode;
+}
+
 }  // namespace
 
 Result<Inode> InodeTable::read_inode(Transaction& transaction, InodeId inode_id) {
-  std::optional<Inode> inode = load_record<Inode>(transaction, make_inode_key(inode_id));
-  last_charge_ = {inode_id, inode ? get_charge(*inode) : Charge()};
-  if (!inode) return make_error(ErrorCode::kStaleHandle, "inode {} no longer exists", inode_id);
-  return std::move(*inode);
+  const std::optional<std::string> value = transaction.get(make_inode_key(inode_id));
+  last_charge_ = {inode_id, Charge()};
+  if (!value) return make_error(ErrorCode::kStaleHandle, "inode {} no longer exists", inode_id);
+  Result<Inode> inode = decode_inode(inode_id, *value);
+  if (inode) last_charge_.second = get_charge(*inode);
+  return inode;
 }
 
 Inode* InodeTable::find_cached_directory(Transaction& transaction, InodeId directory_id) {
@@ -39,9 +58,21 @@ void InodeTable::update_charge(Transaction& transaction, InodeId inode_id, const
 
 Result<Inode> InodeTable::load_file(Transaction& transaction, InodeId inode_id) {
   Result<Inode> inode = hide_trashed_inode(load(transaction, inode_id));
-  if (!inode || inode->type == FileType::kRegular) return inode;
+  if (!inode) return inode;
+  if (inode->type == FileType::kRegular) {
+    RIDGE_TRY(check_file(*inode));
+    return inode;
+  }
   if (inode->directory) return make_error(ErrorCode::kIsDirectory, "inode {} is a directory", inode_id);
   return make_error(ErrorCode::kInvalidArgument, "inode {} is not a regular file", inode_id);
+}
+
+Status InodeTable::check_file(const Inode& inode) const {
+  last_read_inode_id = inode.id;
+  Status status = check_primary_mirror(inode.contents.layout);
+  if (status && inode.contents.first_chunk) status = check_current_copy(*inode.contents.first_chunk);
+  if (!status) quarantine_inode(inode.id, status.error().message);
+  return is_quarantined(inode.id) ? make_quarantine_error(inode.id) : Status();
 }
 
 Result<Inode*> InodeTable::load_directory(Transaction& transaction, InodeId directory_id) {
@@ -80,8 +111,11 @@ InodeTable::Page InodeTable::scan(Transaction& transaction, InodeId first_id, In
   if (limit == 0) return {.end_id = first_id};
   Page page{.end_id = end_id};
   transaction.scan(make_inode_key(first_id), make_inode_key(end_id),
-                   [&](std::string_view /*key*/, std::string_view value) {
-                     Inode& inode = page.inodes.emplace_back(decode_record<Inode>(value));
+                   [&](std::string_view key, std::string_view value) {
+                     key.remove_prefix(sizeof(KeyPrefix));
+                     Result<Inode> decoded = decode_inode(take_key_component<InodeId>(key), value);
+                     if (!decoded) return true;
+                     Inode& inode = page.inodes.emplace_back(std::move(*decoded));
                      leases_.record_read(inode.id);
                      if (changed_directory_ids_.contains(inode.id)) inode = directories_.at(inode.id).inode;
                      page.encoded_bytes += value.size();
@@ -89,6 +123,7 @@ InodeTable::Page InodeTable::scan(Transaction& transaction, InodeId first_id, In
                      page.end_id = InodeId{to_integer(inode.id) + 1};
                      return false;
                    });
+  last_read_inode_id = {};  // The caller may work on any inode of the page.
   return page;
 }
 

@@ -11,6 +11,7 @@
 #include "meta/inode.h"
 #include "meta/leases/lease_table.h"
 #include "meta/quota/usage_ledger.h"
+#include "replica/consistency_monitor.h"
 #include "replica/transaction.h"
 
 namespace ridge {
@@ -37,10 +38,17 @@ class InodeTable {
   void add_change_observer(ChangeObserver observer) { change_observers_.push_back(std::move(observer)); }
   UsageLedger& get_ledger() { return ledger_; }
 
-  // Returns kStaleHandle if the inode does not exist on this shard.
+  // Returns kStaleHandle if the inode does not exist on this shard, and kCorrupt if it does not decode.
   Result<Inode> load(Transaction& transaction, InodeId inode_id);
   // Also returns kIsDirectory or kInvalidArgument if it is not a regular file, and hides the trash.
+  // It applies check_file().
   Result<Inode> load_file(Transaction& transaction, InodeId inode_id);
+  // Fails with kCorrupt if the regular file `inode` is quarantined, or has no mirror or copy with its
+  // contents.
+  Status check_file(const Inode& inode) const;
+  bool is_quarantined(InodeId inode_id) const {
+    return quarantined_inode_ids_ != nullptr && quarantined_inode_ids_->contains(inode_id);
+  }
   void store(Transaction& transaction, const Inode& inode);
   // Saves store() a read. No inode may have had the id.
   void mark_as_new(InodeId inode_id) { last_charge_ = {inode_id, {}}; }
@@ -48,7 +56,7 @@ class InodeTable {
   void store_layout(Transaction& transaction, const Inode& inode);
   void erase(Transaction& transaction, InodeId inode_id);
   // Returns up to `limit` inodes of all types with an id in [first_id, end_id), in order. The page ends with
-  // the inode that reaches kStepRecordBytes.
+  // the inode that reaches kStepRecordBytes. It omits those that do not decode.
   Page scan(Transaction& transaction, InodeId first_id, InodeId end_id, size_t limit);
 
   // The cached record, which is valid until the transaction ends. Returns kStaleHandle or kNotDirectory.
@@ -77,6 +85,7 @@ class InodeTable {
 
   std::vector<ChangeObserver> change_observers_;
   LeaseTable& leases_;
+  absl::btree_set<InodeId>* quarantined_inode_ids_ = find_quarantined_inode_ids();
   uint64_t version_ = 0;
   uint64_t committed_version_ = 0;
   absl::node_hash_map<InodeId, CachedDirectory> directories_;

@@ -2,6 +2,7 @@
 
 // Typed access to the values of a shard's store.
 
+#include <exception>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -9,6 +10,7 @@
 #include "base/codec.h"
 #include "base/key_encoding.h"
 #include "meta/keys.h"
+#include "meta/quarantine.h"
 #include "replica/transaction.h"
 
 namespace ridge {
@@ -47,9 +49,16 @@ void scan_prefix(Transaction& transaction, const std::string& prefix, Visitor vi
 class BackgroundTransaction {
  public:
   explicit BackgroundTransaction(Leadership& leadership)
-      : leadership_(leadership), transaction_(leadership.begin_transaction()) {}
+      : leadership_(leadership), transaction_(leadership.begin_transaction()) {
+    last_read_inode_id = {};
+  }
   BackgroundTransaction(const BackgroundTransaction&) = delete;
-  ~BackgroundTransaction() { leadership_.commit_transaction_without_waiting(); }
+  ~BackgroundTransaction() {
+    // The next term would repeat the work, and fail again.
+    if (last_read_inode_id != InodeId{} && std::uncaught_exceptions() > 0)
+      quarantine_inode(last_read_inode_id, "a check failed in background work on it");
+    leadership_.commit_transaction_without_waiting();
+  }
 
   Transaction& operator*() const { return transaction_; }
   Transaction* operator->() const { return &transaction_; }

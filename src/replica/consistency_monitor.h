@@ -2,13 +2,17 @@
 
 // What a group's leader does about stored state that breaks an invariant. It does not abort, because the next
 // leader would read the same state. The functions apply to the group of the current TaskDomain.
+//
+// A failed assertion in that domain throws. It ends the term as in run_checked(), also if it leaves a Task.
 
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <functional>
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/result.h"
 #include "runtime/runtime.h"
 
@@ -26,6 +30,10 @@ Status run_checked(absl::FunctionRef<void()> body);
 // Returns the first distinct reports since this node started the replica.
 std::vector<std::string> list_inconsistencies();
 
+// Returns the inodes whose records have failed a check since this node started the replica. The set outlives
+// the term, so that the next term skips them. It is null outside the domain of a replica.
+absl::btree_set<InodeId>* find_quarantined_inode_ids();
+
 // Serves those functions for one replica.
 class ConsistencyMonitor : public boost::intrusive::list_base_hook<> {
  public:
@@ -40,14 +48,19 @@ class ConsistencyMonitor : public boost::intrusive::list_base_hook<> {
   friend void report_inconsistency(std::string message);
   friend Status run_checked(absl::FunctionRef<void()> body);
   friend std::vector<std::string> list_inconsistencies();
+  friend absl::btree_set<InodeId>* find_quarantined_inode_ids();
 
   // Returns null outside the domain of a replica.
   static ConsistencyMonitor* find_current();
+  static bool can_tolerate_failure();
+  // Reports `exception` and ends the term. Returns false if the process must end instead.
+  static bool handle_exception(const std::exception& exception);
 
   const Runtime* runtime_ = &get_runtime();  // The processes of a simulation share a thread.
   TaskDomain domain_;
   std::function<void()> abandon_term_;
   std::vector<std::string> messages_;
+  absl::btree_set<InodeId> quarantined_inode_ids_;
 };
 
 }  // namespace ridge

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/assertion.h"
-#include "base/assertion_scope.h"
 
 namespace ridge {
 namespace {
@@ -85,7 +84,6 @@ TaskDomain Runtime::get_blockable_domain() const {
 
 void Runtime::block_domain(absl::FunctionRef<void()> run_loop) {
   blocked_domains_.push_back(std::exchange(current_domain_, TaskDomain::kShared));
-  const AssertionScope scope(/*should_throw=*/false);  // The loop's work is not that of the blocked caller.
   run_loop();
   current_domain_ = blocked_domains_.back();
   blocked_domains_.pop_back();

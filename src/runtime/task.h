@@ -9,6 +9,9 @@
 namespace ridge {
 namespace task_internal {
 
+// Passes the current exception to the handler of runtime/exception_handler.h, or terminates the process.
+void handle_exception() noexcept;
+
 template <typename T>
 struct ReturnSlot {
   // A parameter of type T would add a temporary to the coroutine's frame for each co_return statement.
@@ -47,7 +50,10 @@ class [[nodiscard]] Task {
     Task get_return_object() { return Task(std::coroutine_handle<promise_type>::from_promise(*this)); }
     std::suspend_always initial_suspend() noexcept { return {}; }
     FinalAwaiter final_suspend() noexcept { return {}; }
-    void unhandled_exception() noexcept { std::terminate(); }
+    void unhandled_exception() noexcept {
+      task_internal::handle_exception();
+      continuation = std::noop_coroutine();
+    }
 
     std::coroutine_handle<> continuation;
   };

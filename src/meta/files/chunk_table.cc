@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "layout/accounting.h"
 #include "layout/merge_rule.h"
 #include "replica/consistency_monitor.h"
 
@@ -21,6 +22,19 @@ bool is_colocated(const Chunk* chunk) { return chunk != nullptr && chunk->flags.
 bool is_displaced(const Chunk* chunk) { return chunk != nullptr && chunk->flags.is_displaced; }
 
 bool is_foldable(const Chunk* chunk) { return chunk != nullptr && has_reclaimable_bytes(*chunk); }
+
+// Returns nullopt for a damaged record of a quarantined file, so that the file can be removed. The
+// transaction that first finds the damage fails, because it would take the chunk for a hole.
+std::optional<Chunk> decode_chunk(InodeId inode_id, std::string_view value) {
+  Result<Chunk> chunk = decode<Chunk>(value);
+  const Status status = chunk ? check_current_copy(*chunk) : chunk.error();
+  if (status) return std::move(*chunk);
+  const absl::btree_set<InodeId>* quarantined_ids = find_quarantined_inode_ids();
+  const bool was_quarantined = quarantined_ids != nullptr && quarantined_ids->contains(inode_id);
+  quarantine_inode(inode_id, status.error().message);
+  RIDGE_ASSERT(was_quarantined, "inode {} has a damaged chunk", inode_id);
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -69,7 +83,9 @@ std::optional<Chunk> ChunkTable::load_chunk(Transaction& transaction, const Inod
                                             ChunkIndex index) const {
   if (index == 0) return inode.contents.first_chunk;
   if (!has_later_chunks(inode)) return std::nullopt;
-  return cache_.load_chunk(transaction, inode.id, index);
+  std::optional<Chunk> chunk = cache_.load_chunk(transaction, inode.id, index);
+  if (chunk) std::ignore = get_current_copy(*chunk);  // No damaged chunk may reach a worker or a client.
+  return chunk;
 }
 
 ChunkTable::Page ChunkTable::scan_later_chunks(Transaction& transaction, InodeId inode_id,
@@ -78,20 +94,22 @@ ChunkTable::Page ChunkTable::scan_later_chunks(Transaction& transaction, InodeId
   Page page{.end_index = std::max(first_index, end_index)};
   if (first_index >= end_index) return page;
   size_t encoded_bytes = 0;
-  transaction.scan(
-      make_key(FileKey::kChunk, inode_id, first_index), make_key(FileKey::kChunk, inode_id, end_index),
-      [&](std::string_view key, std::string_view value) {
-        key.remove_prefix(sizeof(FileKey) + sizeof(InodeId));
-        const auto index = take_key_component<ChunkIndex>(key);
-        if (page.chunks.size() == limit || encoded_bytes >= max_encoded_bytes) {
-          page.end_index = index;
-          return false;
-        }
-        encoded_bytes += value.size();
-        const Chunk* cached_chunk = cache_.find_chunk(inode_id, index);
-        page.chunks.push_back(cached_chunk != nullptr ? *cached_chunk : decode_record<Chunk>(value));
-        return true;
-      });
+  transaction.scan(make_key(FileKey::kChunk, inode_id, first_index),
+                   make_key(FileKey::kChunk, inode_id, end_index),
+                   [&](std::string_view key, std::string_view value) {
+                     key.remove_prefix(sizeof(FileKey) + sizeof(InodeId));
+                     const auto index = take_key_component<ChunkIndex>(key);
+                     if (page.chunks.size() == limit || encoded_bytes >= max_encoded_bytes) {
+                       page.end_index = index;
+                       return false;
+                     }
+                     encoded_bytes += value.size();
+                     if (const Chunk* cached_chunk = cache_.find_chunk(inode_id, index))
+                       page.chunks.push_back(*cached_chunk);
+                     else if (std::optional<Chunk> chunk = decode_chunk(inode_id, value))
+                       page.chunks.push_back(std::move(*chunk));
+                     return true;
+                   });
   return page;
 }
 

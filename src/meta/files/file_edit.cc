@@ -222,7 +222,7 @@ void FileEdit::send_chunks(FileState& state, Transaction& transaction, InodeId s
   std::erase_if(chunks, [&](const Chunk& chunk) { return !transfer->releases_copy(chunk, nullptr); });
   if (chunks.empty() && !is_last) return;
   // If the destination was deleted, the blobs are dropped.
-  if (std::optional<Inode> destination = state.find_file(transaction, transfer->destination_id)) {
+  if (Result<Inode> destination = state.shard.get_inodes().load(transaction, transfer->destination_id)) {
     FileEdit edit(state, transaction, *destination);
     edit.editor_.receive_chunks(*transfer, std::move(chunks), is_last);
     // A restored shard repeats the transfer, so the change log does not need this edit.

@@ -74,8 +74,9 @@ struct TargetScanStep {
   // Moves from `inode` if one of `chunks` is selected.
   void add_file(Inode& inode, std::vector<Chunk> chunks) {
     std::erase_if(chunks, [&](const Chunk& chunk) { return !has_blob_on(chunk, target_ids); });
+    if (chunks.empty() || !state.shard.get_inodes().check_file(inode)) return;
     for (Chunk& chunk : chunks) normalize_chunk(inode.contents.layout, chunk);
-    if (!chunks.empty()) files.push_back({std::move(inode), std::move(chunks)});
+    files.push_back({std::move(inode), std::move(chunks)});
   }
 
   FileState& state;
@@ -115,7 +116,8 @@ Task<Status> FileState::adopt_map(uint64_t map_epoch) {
 
 std::optional<Inode> FileState::find_file(Transaction& transaction, InodeId inode_id) {
   Result<Inode> inode = shard.get_inodes().load(transaction, inode_id);
-  if (!inode || inode->type != FileType::kRegular) return std::nullopt;
+  if (!inode || inode->type != FileType::kRegular || !shard.get_inodes().check_file(*inode))
+    return std::nullopt;
   return std::move(*inode);
 }
 

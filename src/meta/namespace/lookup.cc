@@ -45,8 +45,8 @@ Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, 
   RIDGE_ASSIGN(const Inode inode, load_unlocked_inode(services.shard, context.transaction, inode_id));
   if ((open.should_watch_owner || open.has_kernel_cache) && needs_owner_watch(inode.type))
     services.shard.get_leases().get_owner_watches().add_watch(inode_id, context.session_id);
-  if (open.is_optional &&
-      (inode.type != FileType::kRegular || !check_access(context.caller, inode, open.access)))
+  const bool has_contents = inode.type == FileType::kRegular && services.shard.get_inodes().check_file(inode);
+  if (open.is_optional && (!has_contents || !check_access(context.caller, inode, open.access)))
     open = {.should_lease = open.should_lease, .has_kernel_cache = open.has_kernel_cache};
   RIDGE_TRY(check_open(services, context, inode, open));
   // Other shards read only owners and parents, possibly for the transaction that holds the lock.
@@ -57,8 +57,7 @@ Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, 
       open.is_use() || !services.shard.get_lifecycle().get_uses().is_awaiting_expiry(inode_id);
   if (!allows_open && open.access != 0) open.should_lease = false;
   const std::optional<LeaseGrant> lease = lease_inode(services.shard, context, inode, open, allows_open);
-  if (lease && allows_open && inode.type == FileType::kRegular &&
-      check_access(context.caller, inode, kReadAccess)) {
+  if (lease && allows_open && has_contents && check_access(context.caller, inode, kReadAccess)) {
     RIDGE_TRY(services.lifetime.register_session(context));
     services.lifetime.record_lease(context, inode_id);
     open.access |= kReadAccess;
@@ -81,6 +80,8 @@ Result<Inode> load_unlocked_inode(Shard& shard, Transaction& transaction, InodeI
 }
 
 Status check_open(Namespace& services, RequestContext& context, const Inode& inode, const OpenOptions& open) {
+  if (open.access != 0 && inode.type == FileType::kRegular)
+    RIDGE_TRY(services.shard.get_inodes().check_file(inode));
   if (inode.directory && (open.access & kWriteAccess) != 0 && open.should_keep_open) {
     return make_error(ErrorCode::kIsDirectory, "inode {} is a directory", inode.id);
   }

@@ -4,6 +4,8 @@
 #include "meta/namespace/peer_messages.h"
 #include "protocol/lifecycle_messages.h"
 #include "replica/consistency_monitor.h"
+#include "replica/stored_value.h"
+#include "root/records.h"
 #include "unit/security/security_fixture.h"
 
 namespace ridge {
@@ -24,6 +26,30 @@ class InconsistentMetadata : public SecurityFixture {
     RIDGE_CO_TRY(co_await server->call_shard(kShardId, FinishRequest{id, vote.token}));
     co_return {};
   }
+
+  // Stores a copy of the private file's inode that needs resync, and that `damage` has changed.
+  Task<> expect_quarantine(void (*damage)(InodeContents& contents)) {
+    CO_ASSERT_OK(co_await start());
+    CO_ASSERT_ASSIGN(const GetLayoutReply reply, co_await get_private_layout(*owner));
+    Inode file{.id = kDamagedId, .mode = 0644, .links = {{kRootInode, "damaged"}}};
+    file.contents.layout = *reply.layout;
+    file.contents.first_chunk.emplace(reply.chunks.at(0)).flags.needs_resync = true;
+    file.contents.layout.chunk_counts.needing_resync = 1;
+    damage(file.contents);
+    CO_ASSERT_OK(co_await commit_changes({.directory_creations = {{file}}}));
+    EXPECT_ERROR(co_await FileAdmin(admin->get_shard_caller(), {}).resync_mirrors(kDamagedId),
+                 ErrorCode::kCorrupt);
+    EXPECT_ERROR(co_await admin->open_file({}, kDamagedId, O_RDONLY), ErrorCode::kCorrupt);
+    EXPECT_OK(co_await admin->get_namespace().get_inode({}, kDamagedId));
+    CO_ASSERT_ASSIGN(const CheckReport report,
+                     co_await check_cluster(admin->get_namespace(), cluster.get_connection()));
+    EXPECT_THAT(report.violations,
+                testing::Contains(testing::HasSubstr(fmt::format("inode {} is quarantined", kDamagedId))));
+    CO_ASSERT_OK(co_await owner->put_file({}, "/later", Bytes::take_string(std::string(200'000, 'a'))));
+    EXPECT_OK(co_await wait_for_resync(cluster.get_connection()));
+    CO_ASSERT_ASSIGN(const FileContents contents, co_await owner->get_file({}, private_link));
+    EXPECT_EQ(contents.data.to_string(), kPrivateText);
+  }
 };
 
 SIMULATION_TEST_F(InconsistentMetadata, FailedCheckFailsItsRequestAndDiscardsItsWrites) {
@@ -43,19 +69,20 @@ SIMULATION_TEST_F(InconsistentMetadata, FailedCheckFailsItsRequestAndDiscardsIts
   EXPECT_EQ(contents.data.to_string(), kPrivateText);
 }
 
-// Known issue: see CMakeLists.txt.
-SIMULATION_TEST_F(InconsistentMetadata, DISABLED_ResyncSkipsAChunkWithoutACurrentCopy) {
-  CO_ASSERT_OK(co_await start());
-  CO_ASSERT_ASSIGN(const GetLayoutReply reply, co_await get_private_layout(*owner));
-  Inode file{.id = kDamagedId, .mode = 0644, .links = {{kRootInode, "damaged"}}};
-  file.contents.layout = *reply.layout;
-  Chunk& chunk = file.contents.first_chunk.emplace(reply.chunks.at(0));
-  ++chunk.generation;
-  chunk.flags.needs_resync = true;
-  file.contents.layout.chunk_counts.needing_resync = 1;
-  CO_ASSERT_OK(co_await commit_changes({.directory_creations = {{file}}}));
-  EXPECT_ERROR(co_await FileAdmin(admin->get_shard_caller(), {}).resync_mirrors(kDamagedId),
-               ErrorCode::kCorrupt);
+SIMULATION_TEST_F(InconsistentMetadata, ResyncSkipsAChunkWithoutACurrentCopy) {
+  co_await expect_quarantine([](InodeContents& contents) { ++contents.first_chunk->generation; });
+}
+
+SIMULATION_TEST_F(InconsistentMetadata, ResyncSkipsAFileWithoutAPrimaryMirror) {
+  co_await expect_quarantine([](InodeContents& contents) { contents.layout.mirrors.clear(); });
+}
+
+// No check at the load finds it, so it fails in the middle of a background transaction.
+SIMULATION_TEST_F(InconsistentMetadata, FailedCheckInBackgroundWorkQuarantinesItsFile) {
+  co_await expect_quarantine([](InodeContents& contents) {
+    ++contents.layout.size;
+    contents.layout.sweeps.push_back({.kind = Sweep::Kind::kRecheck});
+  });
 }
 
 SIMULATION_TEST_F(InconsistentMetadata, CommittedChangeOfAMissingDirectoryIsSkippedAndInTheStatus) {
@@ -68,6 +95,30 @@ SIMULATION_TEST_F(InconsistentMetadata, CommittedChangeOfAMissingDirectoryIsSkip
   EXPECT_THAT(
       status.inconsistencies,
       testing::ElementsAre(testing::HasSubstr(fmt::format("inode {} of a committed change", kDamagedId))));
+}
+
+Task<> decode_damaged_root_header(bool& has_continued) {
+  const auto decode_header = []() -> Task<RootHeader> {
+    co_await yield_now();
+    co_return decode_stored_value<RootHeader>("\xff");
+  };
+  co_await decode_header();
+  has_continued = true;
+}
+
+SIMULATION_TEST_F(InconsistentMetadata, FailedCheckInATaskOfTheRootGroupEndsItsTerm) {
+  ConsistencyMonitor::should_abort = false;
+  int abandoned_term_count = 0;
+  const ConsistencyMonitor monitor(get_task_domain(kRootShard), [&] { ++abandoned_term_count; });
+  bool has_continued = false;
+  std::optional<TaskGroup> tasks;
+  {
+    const DomainScope scope(get_task_domain(kRootShard));
+    tasks.emplace().spawn(decode_damaged_root_header(has_continued));
+  }
+  co_await sleep_for(1s);
+  EXPECT_EQ(abandoned_term_count, 1);
+  EXPECT_FALSE(has_continued);
 }
 
 // Each rule records the groups of its author.

@@ -231,7 +231,8 @@ ShardChecker::Step ShardChecker::check_inode_range(InodeId first_inode_id) {
     next_id = page.end_id;
     for (const Inode& inode : page.inodes) {
       if (inode.id >= step.end_inode_id) break;
-      if (inode.type == FileType::kRegular) check_file(*transaction, inode, step);
+      if (inode.type == FileType::kRegular && state_.shard.get_inodes().check_file(inode))
+        check_file(*transaction, inode, step);
       // A step covers whole groups of the target index.
       if (step.is_full || (&inode == &page.inodes.back() && next_id != kEndInodeId))
         step.end_inode_id = InodeId{to_integer(get_group_start(inode.id)) + ChunkGroup::kInodeCount};
@@ -378,6 +379,13 @@ Task<> ShardChecker::run_check(bool should_read_blobs) {
       const Step chunk_step = check_next_chunks(next_chunk_indexes.begin()->first, layout_recount);
       co_await check_stored_blobs(chunk_step, should_read_blobs);
     }
+  }
+  const absl::btree_set<InodeId>* quarantined_ids = find_quarantined_inode_ids();
+  for (const InodeId inode_id : quarantined_ids != nullptr ? *quarantined_ids : absl::btree_set<InodeId>()) {
+    if (!state_.shard.get_inodes()
+             .load(*BackgroundTransaction(state_.leadership), inode_id)
+             .has_error_code(ErrorCode::kStaleHandle))
+      report_violation("inode {} is quarantined, because its records are inconsistent", inode_id);
   }
   co_await check_index_keys(FileKey::kQueueEntry);
   co_await check_index_keys(FileKey::kTruncatedFile);

@@ -235,6 +235,23 @@ void ResyncScheduler::record_parked_file(InodeId inode_id, const ChunkFailure& f
                failure.error.message);
 }
 
+// The waits then report the file as lost, instead of waiting for it. A FileEdit would check its layout.
+void ResyncScheduler::park_quarantined_file(InodeId inode_id) {
+  const BackgroundTransaction transaction(state_.leadership);
+  Result<Inode> inode = state_.shard.get_inodes().load(*transaction, inode_id);
+  if (!inode) return;
+  std::optional<QueueEntry>& entry = inode->contents.queue_entry;
+  if (!entry || entry->section == QueueSection::kLost) return;
+  const FileCounts old_counts = count_file(*inode);
+  state_.queue.set_entry(
+      *transaction, inode_id, entry,
+      QueueEntry{QueueSection::kLost, state_.queue.take_timestamp(), entry->pending_since});
+  FileCounts change = count_file(*inode);
+  add_file_counts(change, old_counts, -1);
+  state_.totals.add_counts(inode_id, change);
+  state_.shard.get_inodes().store_layout(*transaction, *inode);
+}
+
 // Returns true if the job goes on.
 bool ResyncScheduler::end_pass(Job& job, const PassContext& pass, const PassResult& result) {
   const BackgroundTransaction transaction(state_.leadership);
@@ -309,6 +326,7 @@ Task<> ResyncScheduler::run_job(InodeId inode_id, bool is_expedited) {
     const bool is_urgent = result.has_deferred_chunks && pass.timestamp < expedited_before_;
     co_await jobs_expedited_.wait_for(is_urgent ? 0s : state_.options.debounce_interval);
   }
+  if (state_.shard.get_inodes().is_quarantined(inode_id)) park_quarantined_file(inode_id);
 }
 
 }  // namespace ridge

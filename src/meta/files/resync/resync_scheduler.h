@@ -50,6 +50,7 @@ class ResyncScheduler {
   Task<> run_job(InodeId inode_id, bool is_expedited);
   PassContext begin_pass(Job& job, const Inode& inode);
   Task<> fold_overfull_chunks(InodeId inode_id);
+  void park_quarantined_file(InodeId inode_id);
   bool end_pass(Job& job, const PassContext& pass, const PassResult& result);
   void record_parked_file(InodeId inode_id, const ChunkFailure& failure);
   std::pair<InodeId, TimePoint>& get_recent_pass(InodeId inode_id);
