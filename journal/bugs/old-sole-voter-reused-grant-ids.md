@@ -14,4 +14,4 @@
 - **Rejected, by the code.** Skipping ids without the retention: the skipped grants would count as closed and empty, so the targets would delete all newer blobs.
   The retention of a restore: it would delay the collection of every earlier grant after each restart.
 - **What stays.** With an unextended `meta`, the old disk still deletes the blobs that its own changes drop (`test_overwrite_on_a_disk_from_before_the_growth`), and the targets collect newer ones (`known_issue_old_sole_voter_collects_blobs`).
-  The targets would have to remember the metadata nodes to refuse that.
+  The targets would have to remember the metadata nodes to refuse that. [Journal 816](../816-progress-on-the-targets.md) does so.

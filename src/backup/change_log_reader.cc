@@ -39,9 +39,10 @@ struct RestoreHistory {
   }
 
   BatchPosition get_position(uint64_t sequence) const {
-    const auto restore_count = std::distance(restored_content_sequences.begin(),
-                                             restored_content_sequences.upper_bound(sequence + 1));
-    return {sequence, static_cast<size_t>(restore_count), is_undone(sequence)};
+    const auto next_restore = restored_content_sequences.upper_bound(sequence + 1);
+    const auto restore_count = std::distance(restored_content_sequences.begin(), next_restore);
+    return {sequence, static_cast<size_t>(restore_count), is_undone(sequence),
+            next_restore != restored_content_sequences.end() && sequence + 1 < next_restore->second};
   }
 
   PageHistory pages;

@@ -9,8 +9,9 @@ namespace ridge {
 
 struct BatchPosition {
   uint64_t sequence = 0;
-  size_t restore_count = 0;  // The restores and overrides between the backup and the batch.
-  bool is_undone = false;    // A restore or an override has taken the batch back.
+  size_t restore_count = 0;            // The restores and overrides between the backup and the batch.
+  bool is_undone = false;              // A restore or an override has taken the batch back.
+  bool survives_next_restore = false;  // The next restore or override kept the batch.
 };
 
 using InodeChangeVisitor = std::function<void(const BatchPosition& position, const InodeChange& change)>;

@@ -45,6 +45,8 @@ struct InodeRecord {
   std::optional<InodeSummary> present;
   std::vector<LoggedDeletion> deletions_by_restore_count;
   std::vector<LoggedDeletion> undone_deletions_by_restore_count;  // Of an inode that the backup lacks.
+  // The state that each next incarnation has inherited. The sequence is zero if it has inherited no change.
+  std::vector<LoggedDeletion> inherited_deletions_by_restore_count;
   bool is_unreadable = false;
   bool has_unknown_permissions = false;
   std::vector<LoggedPermissions> permissions_by_restore_count;
@@ -203,7 +205,21 @@ void merge_change(InodeRecords& records, const BatchPosition& position, const In
   merge_deletion(position, !change.link,
                  record.older || !position.is_undone ? record.deletions_by_restore_count
                                                      : record.undone_deletions_by_restore_count);
+  if (!record.older && position.survives_next_restore)
+    merge_deletion({position.sequence + 1, position.restore_count}, !change.link,
+                   record.inherited_deletions_by_restore_count);
   records.store_record(change.inode_id, record);
+}
+
+// True if the inode had lost its name when the restore that discarded it began.
+bool has_undone_deletion(const InodeRecord& record) {
+  const std::vector<LoggedDeletion>& inherited = record.inherited_deletions_by_restore_count;
+  for (size_t index = 0; index < record.undone_deletions_by_restore_count.size(); ++index) {
+    const bool is_revived =
+        index < inherited.size() && inherited[index].sequence != 0 && !inherited[index].is_deleted;
+    if (record.undone_deletions_by_restore_count[index].is_deleted && !is_revived) return true;
+  }
+  return false;
 }
 
 // Returns the inode's summary in one of the compared states.
@@ -213,11 +229,8 @@ std::optional<InodeSummary> get_older_summary(const InodeRecord& record) { retur
 std::optional<InodeSummary> get_newer_summary(const InodeRecord& record) { return record.newer; }
 
 std::optional<InodeSummary> get_logged_summary(const InodeRecord& record) {
-  const auto has_deletion = [](const auto& history) {
-    return std::ranges::any_of(history, &LoggedDeletion::is_deleted);
-  };
-  if (has_deletion(record.deletions_by_restore_count) ||
-      (has_deletion(record.undone_deletions_by_restore_count) && !record.present))
+  if (std::ranges::any_of(record.deletions_by_restore_count, &LoggedDeletion::is_deleted) ||
+      (has_undone_deletion(record) && !record.present))
     return std::nullopt;
   return record.present ? record.present : record.newer ? record.newer : record.older;
 }

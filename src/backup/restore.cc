@@ -247,12 +247,13 @@ Task<Result<RestorePlan>> plan_restore(RestoreOptions options, ClusterFormat for
                         std::bind_front(load_groups, std::move(options), header.positions)};
 }
 
-void complete_restore(Leadership& leadership, const std::optional<ClusterFormat>& format) {
+bool complete_restore(Leadership& leadership, const std::optional<ClusterFormat>& format) {
   const BackgroundTransaction transaction(leadership);
   const Incarnation incarnation{raft::get_incarnation(leadership.get_term()),
                                 load_record<Marker>(*transaction, kMarkerKey)};
   const std::string value = make_key(incarnation.number);
-  if (!incarnation.marker && (incarnation.number == 0 || transaction->get(kIncarnationKey) == value)) return;
+  if (!incarnation.marker && (incarnation.number == 0 || transaction->get(kIncarnationKey) == value))
+    return false;
   spdlog::info("group {} {}, and starts incarnation {}", leadership.get_shard_id(),
                incarnation.marker ? "was restored from a backup" : "may have lost committed entries",
                incarnation.number);
@@ -264,6 +265,7 @@ void complete_restore(Leadership& leadership, const std::optional<ClusterFormat>
     adapt_shard_keys(*transaction, incarnation);
   if (leadership.get_shard_id() == kQuotaShard && !incarnation.marker)
     skip_quota_versions(*transaction, incarnation);
+  return true;
 }
 
 }  // namespace ridge

@@ -32,6 +32,7 @@ Task<Result<RestorePlan>> plan_restore(RestoreOptions options, ClusterFormat for
 // override (raft/incarnation.h), it makes the shards check every blob, ends the open grants and the locks,
 // and raises the counters past every inode id, grant id, file version and map epoch of the earlier
 // incarnations. After a restore, the nodes of `format` become the cluster's metadata nodes.
-void complete_restore(Leadership& leadership, const std::optional<ClusterFormat>& format);
+// Returns true in such a term.
+bool complete_restore(Leadership& leadership, const std::optional<ClusterFormat>& format);
 
 }  // namespace ridge

@@ -12,6 +12,7 @@
 #include "node/disk_sequence.h"
 #include "node/meta_disk_monitor.h"
 #include "node/meta_rebuild.h"
+#include "node/progress_reporter.h"
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
 #include "node/sole_voter_check.h"
@@ -134,13 +135,16 @@ class MetaThread {
       // Leaves the stack of the replica, so that Raft continues while the service loads its keys.
       co_await yield_now();
       const MetaNodeOptions& options = thread_.options_;
-      complete_restore(leadership, thread_.identity_.format);
+      progress_reporter_.emplace(leadership, *thread_.replica_host_, thread_.witness_client_,
+                                 thread_.connection_);
+      const bool starts_incarnation = complete_restore(leadership, thread_.identity_.format);
+      if (shard_id_ != kRootShard) co_await thread_.connected_.wait();
+      co_await progress_reporter_->confirm_disk(starts_incarnation);
       if (shard_id_ == kRootShard) {
         probe_client_.emplace(derive_server_key(options.node), options.node.transport);
         service_ = create_root_service(leadership, thread_.server_, *probe_client_, thread_.address_,
                                        thread_.identity_.format, thread_.identity_.cluster_id, options.root);
       } else {
-        co_await thread_.connected_.wait();
         co_await thread_.shard_host_->finish_restore(leadership, service_);
         service_ = thread_.shard_host_->create_service(leadership);
       }
@@ -150,6 +154,7 @@ class MetaThread {
 
     MetaThread& thread_;
     ShardId shard_id_;
+    std::optional<ProgressReporter> progress_reporter_;
     std::optional<RpcClient> probe_client_;
     std::unique_ptr<LeaderService> service_;
     TaskGroup tasks_;
@@ -297,6 +302,7 @@ class MetaThread {
   RpcServer server_;
   // Raft has connections of its own, so that other traffic never delays its heartbeats.
   RpcClient replica_client_;
+  RpcClient witness_client_{derive_server_key(options_.node), options_.node.transport};
   std::unique_ptr<ClusterConnection> connection_;
   RevocationFile revocation_file_{get_thread_directory(options_, thread_index_) + "/revoked-keys"};
   std::optional<RevocationFollower> revocations_;

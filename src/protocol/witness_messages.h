@@ -2,6 +2,8 @@
 
 // Between a metadata thread and its witnesses: see "Witnesses" in docs/replication.md.
 
+#include <optional>
+#include <tuple>
 #include <vector>
 
 #include "rpc/message.h"
@@ -19,6 +21,20 @@ struct GroupIncarnation {
   bool operator==(const GroupIncarnation&) const = default;
 };
 
+// What a group has committed. See "A sole voter's old disk" in docs/replication.md.
+struct GroupProgress {
+  ShardId shard_id{};
+  uint64_t incarnation = 0;
+  uint64_t configuration_epoch = 0;
+  // Both are zero if the group has several voters.
+  MetaNodeId sole_voter_id{};
+  uint64_t index = 0;
+
+  // It never falls while the group keeps its disks.
+  auto get_rank() const { return std::tuple(incarnation, configuration_epoch, index); }
+  bool operator==(const GroupProgress&) const = default;
+};
+
 // Raises the witness's values to these, and returns the result. The witness stores them in the background.
 // Safe to retry.
 struct RecordDiskSequenceRequest {
@@ -27,12 +43,17 @@ struct RecordDiskSequenceRequest {
   struct Reply {
     uint64_t sequence = 0;
     std::vector<GroupIncarnation> incarnations;  // From all metadata threads.
+    std::vector<GroupProgress> groups;           // Since format version 6. The highest of each group.
   };
 
-  MetaNodeId node_id{};
+  MetaNodeId node_id{};  // Zero if the request has no sequence.
   uint32_t thread_index = 0;
   uint64_t sequence = 0;                       // It is durable on that thread's disk.
   std::vector<GroupIncarnation> incarnations;  // Of committed entries.
+  // Since format version 6.
+  std::optional<GroupProgress> progress;
+  // The sender has started the incarnation of `progress`. A wrong clock may have given it a lower number.
+  bool should_replace_progress = false;
 };
 
 }  // namespace ridge

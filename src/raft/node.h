@@ -104,6 +104,7 @@ class Node {
   }
   // A sole voter does not campaign until confirm_log() or force_sole_voter().
   void suspend_sole_voter();
+  void start_incarnation();
   void override_recovery();
   void force_sole_voter();
 
@@ -177,7 +178,6 @@ class Node {
   // node.cc
   void send_message(const Member& receiver, Message message);
   void adopt_term(uint64_t term);
-  void start_incarnation();
   bool conflicts_with_committed_log(Position position) const;
   void become_follower();
   bool is_vote_durable() const { return !has_unsaved_vote_ && !is_saving_vote_; }

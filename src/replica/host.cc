@@ -131,9 +131,12 @@ class ReplicaHost::Implementation {
     for (const auto& [shard_id, replica] : replicas_) {
       const raft::Node& node = replica->get_node();
       if (!node.has_state()) continue;
+      const raft::Configuration& configuration = node.get_log().get_configuration_at(node.get_commit_index());
       logs.push_back({shard_id, node.is_log_current(),
                       std::min(node.get_commit_index(), node.get_durable_index()),
-                      raft::get_incarnation(node.get_log().get_position(node.get_commit_index()).term)});
+                      raft::get_incarnation(node.get_log().get_position(node.get_commit_index()).term),
+                      configuration.epoch,
+                      configuration.voters.size() == 1 ? configuration.voters.front().id : MetaNodeId{}});
     }
     return logs;
   }
@@ -145,6 +148,13 @@ class ReplicaHost::Implementation {
   Replica* find_replica(ShardId shard_id) const {
     const auto iterator = replicas_.find(shard_id);
     return iterator == replicas_.end() ? nullptr : iterator->second.get();
+  }
+
+  void end_term(ShardId shard_id, bool should_start_incarnation) {
+    raft::Node& node = replicas_.at(shard_id)->get_node();
+    if (should_start_incarnation && node.is_leader()) node.start_incarnation();
+    node.step_down();
+    request_processing(shard_id);
   }
 
   Status apply_override(ShardId shard_id, void (raft::Node::*override_function)()) {
@@ -506,6 +516,10 @@ void ReplicaHost::confirm_log(ShardId shard_id, uint64_t minimum_index, uint64_t
         "index {} and incarnation {}",
         shard_id, position.index, raft::get_incarnation(position.term), minimum_index, minimum_incarnation);
   }
+}
+
+void ReplicaHost::end_term(ShardId shard_id, bool should_start_incarnation) {
+  implementation_->end_term(shard_id, should_start_incarnation);
 }
 
 Status ReplicaHost::override_recovery(ShardId shard_id) {

@@ -64,6 +64,9 @@ struct LogStatus {
   bool is_current = false;             // See raft::Node::is_log_current().
   uint64_t committed_index = 0;        // The log durably holds this entry.
   uint64_t committed_incarnation = 0;  // Of the last committed entry. See raft/incarnation.h.
+  // Of the committed configuration.
+  uint64_t configuration_epoch = 0;
+  MetaNodeId sole_voter_id{};  // Zero if it has several voters.
 };
 
 struct ReplicaHostOptions {
@@ -131,6 +134,10 @@ class ReplicaHost {
   // Reports outside evidence that this thread's disk is not old, so that the group need not wait for a silent
   // voter. It has no effect if the log ends before `minimum_index` or `minimum_incarnation`.
   void confirm_log(ShardId shard_id, uint64_t minimum_index, uint64_t minimum_incarnation);
+
+  // Ends this node's term as the group's leader. With `should_start_incarnation`, the next term starts an
+  // incarnation, as after an override.
+  void end_term(ShardId shard_id, bool should_start_incarnation);
 
   // Operator overrides. Both can lose acknowledged writes, and fail with kNotFound without a replica.
   // Lets a recovering replica vote on the evidence of the members that answer now. Call it on each survivor.

@@ -41,8 +41,9 @@ Status authorize_io_class(const Identity& caller, IoClass io_class) {
   return make_error(ErrorCode::kPermissionDenied, "the role of this key may not use io_class {}", io_class);
 }
 
-Task<Result<GetGrantStatesReply>> query_grants(ClusterConnection& connection, ShardId shard_id,
-                                               GetGrantStatesRequest request) {
+Task<Result<GetGrantStatesReply>> query_grants(ClusterConnection& connection, const storage::Witness& witness,
+                                               ShardId shard_id, GetGrantStatesRequest request) {
+  RIDGE_CO_TRY(witness.check_map(*connection.get_map()));
   request.map_epoch = connection.get_map()->epoch;
   co_return co_await connection.call_shard(shard_id, request);
 }
@@ -61,15 +62,17 @@ uint64_t get_read_length(const ReceivedMessage& message) {
 // Connects a BlobStore to the cluster.
 class TargetService {
  public:
-  TargetService(storage::BlobStore& store, storage::LogPositions& log_positions, TargetId target_id,
-                RpcServer& server, ClusterConnection& connection)
+  TargetService(storage::BlobStore& store, storage::LogPositions& log_positions,
+                const storage::Witness& witness, TargetId target_id, RpcServer& server,
+                ClusterConnection& connection)
       : store_(store),
         log_positions_(log_positions),
+        witness_(witness),
         target_id_(target_id),
         connection_(connection),
         capabilities_(server.get_cluster_secret()),
         receipts_(server.get_cluster_secret()),
-        collector_(store, std::bind_front(query_grants, std::ref(connection))),
+        collector_(store, std::bind_front(query_grants, std::ref(connection), std::cref(witness))),
         service_(server, get_route(target_id)) {
     store.get_damage_recorder().set_root_recorder(
         std::bind_front(record_damage_in_root, std::ref(connection), target_id));
@@ -184,6 +187,7 @@ class TargetService {
                            "be from before a restore",
                            target_id_, epoch, request.map_epoch);
     }
+    RIDGE_CO_TRY(witness_.check_map(*connection_.get_map()));
     size_t deleted_count = 0;
     for (const BlobId blob_id : request.blob_ids) {
       store_.delete_blob(blob_id);
@@ -232,6 +236,7 @@ class TargetService {
 
   storage::BlobStore& store_;
   storage::LogPositions& log_positions_;
+  const storage::Witness& witness_;
   TargetId target_id_;
   TimePoint next_space_check_time_ = TimePoint::min();
   ClusterConnection& connection_;
@@ -299,8 +304,8 @@ void Target::start_witness(RpcServer& server) {
 void Target::start(RpcServer& server, ClusterConnection& connection) {
   RIDGE_ASSERT(get_id() != TargetId{});
   start_witness(server);
-  implementation_->service.emplace(*implementation_->store, *implementation_->log_positions, get_id(), server,
-                                   connection);
+  implementation_->service.emplace(*implementation_->store, *implementation_->log_positions,
+                                   *implementation_->witness, get_id(), server, connection);
 }
 
 Task<Status> Target::test_disk() { return implementation_->store->rewrite_superblock(); }

@@ -34,16 +34,46 @@ void Witness::start_service(RpcServer& server, TargetId target_id) {
 
 Task<Result<RecordDiskSequenceRequest::Reply>> Witness::record_sequence(const Identity& /*caller*/,
                                                                         RecordDiskSequenceRequest request) {
-  ThreadSequence& thread = find_or_insert(
-      contents_.threads, {request.node_id, request.thread_index},
-      [](const ThreadSequence& entry) { return std::pair(entry.node_id, entry.thread_index); });
-  raise_value(thread.sequence, request.sequence);
+  uint64_t sequence = 0;
+  if (request.node_id != MetaNodeId{}) {
+    ThreadSequence& thread = find_or_insert(
+        contents_.threads, {request.node_id, request.thread_index},
+        [](const ThreadSequence& entry) { return std::pair(entry.node_id, entry.thread_index); });
+    raise_value(thread.sequence, request.sequence);
+    sequence = thread.sequence;
+  }
+  if (request.progress) record_progress(*request.progress, request.should_replace_progress);
   for (const auto& [shard_id, incarnation] : request.incarnations) {
     GroupIncarnation& group = find_or_insert(contents_.incarnations, {shard_id}, &GroupIncarnation::shard_id);
     raise_value(group.incarnation, incarnation);
   }
   if (has_changes_ && write_task_.size() == 0) write_task_.spawn(write_changes());
-  co_return RecordDiskSequenceRequest::Reply{thread.sequence, contents_.incarnations};
+  co_return RecordDiskSequenceRequest::Reply{sequence, contents_.incarnations, contents_.groups};
+}
+
+void Witness::record_progress(const GroupProgress& progress, bool should_replace) {
+  GroupProgress& stored = find_or_insert(contents_.groups, {progress.shard_id}, &GroupProgress::shard_id);
+  should_replace &= progress.incarnation != stored.incarnation;
+  if (!should_replace && progress.get_rank() <= stored.get_rank()) return;
+  // A change of the voters does not wait for the next periodic write.
+  if (progress.configuration_epoch != stored.configuration_epoch)
+    file_.request_write();
+  else
+    has_changes_ = true;
+  stored = progress;
+}
+
+Status Witness::check_map(const ClusterMap& map) const {
+  for (const GroupProgress& group : contents_.groups) {
+    if (to_integer(group.shard_id) >= map.shards.size()) continue;
+    const ShardInfo& shard = map.shards[to_integer(group.shard_id)];
+    if (shard.replicas.size() == 1 && shard.epoch < group.configuration_epoch) {
+      return make_error(ErrorCode::kRefused,
+                        "the map has the voters of group {} as of epoch {}, but they changed at epoch {}",
+                        shard.id, shard.epoch, group.configuration_epoch);
+    }
+  }
+  return {};
 }
 
 void Witness::raise_value(uint64_t& stored_value, uint64_t value) {

@@ -8,6 +8,7 @@ import subprocess
 import pytest
 from harness import run_ridge, wait_until
 from known_issues import check_outcome, mark_known_issue
+from stored_format.metadata_log import list_field_values
 
 PATHS = [f"/directory-{index}/file" for index in range(8)]
 
@@ -45,6 +46,18 @@ def grow_to_three_nodes(cluster):
     cluster.run("metadata", "wait")
 
 
+def wait_for_recorded_growth(cluster):
+    """Waits until each target has stored that the root group, the first in its file, has no sole voter."""
+    def has_growth(target_directory):
+        path = target_directory / "witness"
+        progress = next(list_field_values(path.read_bytes()[4:], 3), b"") if path.exists() else b""
+        field_numbers = [number for number in range(1, 6) if list(list_field_values(progress, number))]
+        return field_numbers == [3]  # GroupProgress::configuration_epoch.
+
+    wait_until(lambda: all(map(has_growth, cluster.directory.glob("storage-*/target-*"))),
+               "the targets have stored the growth")
+
+
 def write_old_contents(cluster):
     for path in PATHS:
         cluster.run("mkdir", f"ridge:{os.path.dirname(path)}")
@@ -56,12 +69,14 @@ def configure_only_first_node(cluster):
     config_path.write_text(re.sub(r'(?m)^(meta = \["[^"]*").*$', r"\1]", config_path.read_text()))
 
 
-def grow_after_disk_copy(start_cluster, copy_directory):
+def grow_after_disk_copy(start_cluster, copy_directory, should_wait_for_targets=False):
     """Leaves three stopped metadata nodes, of which meta-0 has its disk from before the others joined."""
     cluster = start_cluster(storage_count=2, has_trash=True)
     write_old_contents(cluster)
     copy_disk(cluster, "meta-0", copy_directory)
     grow_to_three_nodes(cluster)
+    if should_wait_for_targets:
+        wait_for_recorded_growth(cluster)
     for path in PATHS:
         cluster.write_file(path, b"new contents")
     cluster.run_local("kill", "meta-0", "meta-1", "meta-2")
@@ -147,6 +162,18 @@ def test_survivor_restarts_without_the_destroyed_nodes(start_cluster, remedy):
         configure_only_first_node(cluster)
         spawn_meta_node(cluster, "meta-0")
     assert [cluster.read_file(path) for path in PATHS] == [b"old contents"] * len(PATHS)
+
+
+def test_sole_node_restarts_without_its_destroyed_storage_servers(start_cluster):
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    cluster.run("mkdir", "ridge:/directory")
+    cluster.run_local("kill", "meta-0")
+    cluster.run_local("wipe", "storage-0", "storage-1")
+    spawn_meta_node(cluster, "meta-0")
+    wait_until(lambda: "waits for the targets" in read_log(cluster, "meta-0"), "the shards wait")
+    for name in ("storage-0", "storage-1"):
+        cluster.run("server", "fail", name)
+    cluster.run("stat", "ridge:/directory")
 
 
 def test_stopped_cluster_grows(start_cluster):
@@ -243,42 +270,58 @@ def test_two_disks_from_before_the_fifth_node(start_cluster, tmp_path):
     check_outcome(cluster.run("metadata", "wait", "--timeout", "90s", exit_code=None).returncode, 0)
 
 
-@mark_known_issue("a disk from before the growth serves old contents if `meta` lists no other node")
+def wait_for_refusal(cluster, log_offset):
+    wait_until(lambda: "waits for the other metadata nodes" in read_log(cluster, "meta-0")[log_offset:],
+               "the targets have exposed the old disk")
+
+
 def test_disk_from_before_the_growth_with_its_old_configuration(start_cluster, tmp_path):
-    cluster = grow_after_disk_copy(start_cluster, tmp_path)
+    cluster = grow_after_disk_copy(start_cluster, tmp_path, should_wait_for_targets=True)
+    node_config = (cluster.directory / "node.toml").read_text()
     configure_only_first_node(cluster)
+    log_offset = len(read_log(cluster, "meta-0"))
     spawn_meta_node(cluster, "meta-0")
-    check_outcome(cluster.run("cat", f"ridge:{PATHS[0]}", exit_code=None).stdout == b"old contents", False)
+    reader = cluster.spawn("cat", f"ridge:{PATHS[0]}", stdout=subprocess.PIPE)
+    wait_for_refusal(cluster, log_offset)
+    (cluster.directory / "node.toml").write_text(node_config)
+    spawn_meta_node(cluster, "meta-1")
+    spawn_meta_node(cluster, "meta-2")
+    # The reader may reach its connection timeout first.
+    assert (reader.communicate()[0], reader.returncode == 0) in [(b"new contents", True), (b"", False)]
+    assert_new_contents(cluster)
 
 
-@mark_known_issue("a disk from before the growth that serves deletes the blobs that its own changes drop")
 def test_overwrite_on_a_disk_from_before_the_growth(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=2, has_trash=False)
-    cluster.write_file("/file", os.urandom(200_000))
+    contents = os.urandom(200_000)
+    cluster.write_file("/file", contents)
     cluster.wait_for_resync()
     copy_disk(cluster, "meta-0", tmp_path)
     grow_to_three_nodes(cluster)
+    wait_for_recorded_growth(cluster)
     cluster.run_local("kill", "meta-0", "meta-1", "meta-2")
     os.rename(cluster.directory / "meta-0", tmp_path / "current-disk")
     shutil.move(tmp_path / "meta-0", cluster.directory / "meta-0")
     node_config = (cluster.directory / "node.toml").read_text()
     configure_only_first_node(cluster)
     cluster.run_local("kill", "storage-0", "storage-1")
-    process = spawn_meta_node(cluster, "meta-0")
+    log_offset = len(read_log(cluster, "meta-0"))
+    meta_node = spawn_meta_node(cluster, "meta-0")
+    (tmp_path / "source").write_bytes(os.urandom(200_000))
+    writer = cluster.spawn("cp", tmp_path / "source", "ridge:/file")
     cluster.run_local("start", "storage-0", "storage-1")
-    cluster.write_file("/file", os.urandom(200_000))
-    cluster.wait_for_resync()
-    wait_until(lambda: cluster.get_status()["pending_deletion_count"] == 0, "the old blobs are deleted")
-    process.kill()
-    process.wait()
+    wait_for_refusal(cluster, log_offset)
+    assert writer.poll() != 0
+    for process in (writer, meta_node):
+        process.kill()
+        process.wait()
     shutil.rmtree(cluster.directory / "meta-0")
     os.rename(tmp_path / "current-disk", cluster.directory / "meta-0")
     (cluster.directory / "node.toml").write_text(node_config)
     for name in ("meta-0", "meta-1", "meta-2"):
         spawn_meta_node(cluster, name)
     cluster.run("metadata", "wait")
-    cluster.run("stat", "ridge:/file")
-    check_outcome(cluster.run("cat", "ridge:/file", exit_code=None).returncode, 0)
+    assert cluster.read_file("/file") == contents
 
 
 @pytest.mark.slow
@@ -295,8 +338,8 @@ def test_two_disks_move_to_other_addresses_during_a_power_cut(start_cluster):
     check_outcome(cluster.run("metadata", "wait", "--timeout", "20s", exit_code=None).returncode, 0)
 
 
-@mark_known_issue("after a sole node's old disk, a restore loses a file whose layout both histories changed")
-def test_restore_of_a_file_that_two_histories_have_changed(start_cluster, tmp_path):
+@pytest.mark.parametrize("has_witness_files", [True, False])
+def test_restore_of_a_file_that_two_histories_have_changed(start_cluster, tmp_path, has_witness_files):
     cluster = start_cluster(storage_count=4, has_trash=True)
     cluster.run("policy", "set", "ridge:/", "-N", 2)
     contents = os.urandom(200_000)
@@ -309,6 +352,13 @@ def test_restore_of_a_file_that_two_histories_have_changed(start_cluster, tmp_pa
     cluster.run("backup", "create", tmp_path / "backup")
     cluster.run_local("kill", "meta-0")
     replace_disk(cluster, "meta-0", tmp_path)
+    if not has_witness_files:
+        # As before format version 6, the targets know no progress.
+        storage_names = [f"storage-{index}" for index in range(4)]
+        cluster.run_local("kill", *storage_names)
+        for path in cluster.directory.glob("storage-*/target-*/witness"):
+            path.unlink()
+        cluster.run_local("start", *storage_names)
     cluster.run_local("start", "meta-0")
     cluster.run("mirror", "convert", "--ec", "2+1", "ridge:/file")
     cluster.wait_for_resync()
@@ -318,5 +368,5 @@ def test_restore_of_a_file_that_two_histories_have_changed(start_cluster, tmp_pa
     run_ridge("backup", "restore", tmp_path / "backup", "--config", cluster.directory / "node.toml",
               "--name", "meta-0", "--data", cluster.directory / "meta-0")
     cluster.run_local("start", "meta-0")
-    cluster.run("stat", "ridge:/file")
-    check_outcome(cluster.run("cat", "ridge:/file", exit_code=None).stdout == contents, True)
+    assert cluster.read_file("/file") == contents
+    assert has_witness_files or "this disk is old" not in read_log(cluster, "meta-0")

@@ -19,10 +19,10 @@ std::vector<BlobRef> list_added_blobs(const std::optional<Chunk>& old_chunk, con
   return blobs;
 }
 
-bool is_applicable(const LayoutChange& change, const InodeContents& contents) {
+bool is_applicable(const LayoutChange& change, const InodeContents& contents, bool follows_rollback) {
   return change.content_sequence == contents.content_sequence &&
          change.layout.data_generation == contents.layout.data_generation &&
-         change.layout.layout_version > contents.layout.layout_version;
+         (follows_rollback || change.layout.layout_version > contents.layout.layout_version);
 }
 
 // True if `change` was made from the layout of `contents`.
@@ -112,9 +112,9 @@ Task<absl::btree_set<ChunkIndex>> find_unreadable_chunks(FileState& state, std::
 
 }  // namespace
 
-Task<> replay_layout_change(FileState& state, LayoutChange change) {
+Task<> replay_layout_change(FileState& state, LayoutChange change, bool follows_rollback) {
   std::optional<Inode> inode = state.find_file(*BackgroundTransaction(state.leadership), change.inode_id);
-  if (!inode || !is_applicable(change, inode->contents)) co_return;
+  if (!inode || !is_applicable(change, inode->contents, follows_rollback)) co_return;
   // After another restore, the file may have kept the mirror that this backup is splitting off.
   const ChunkTransfer* transfer = state.transfers.find_transfer(change.inode_id);
   if (transfer != nullptr && find_mirror(change.layout, transfer->split_mirror_id) != nullptr) co_return;

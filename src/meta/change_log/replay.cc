@@ -155,6 +155,7 @@ class Replay {
     PageLister lister(connection_, first_blob_id_);
     next_sequence_ = unapplied_sequence_ = backup_sequence_;
     previous_page_sequence_ = backup_sequence_;
+    follows_rollback_ = false;
     fragments_.reset();
     co_await visit_pages(connection_, lister, std::bind_front(&Replay::apply_page, this));
     RIDGE_CO_TRY(page_status_);
@@ -178,10 +179,12 @@ class Replay {
     // A page without batches also ends a restore's skip of sequence numbers.
     if (page->first_sequence > next_sequence_) fragments_.reset();
     next_sequence_ = std::max(next_sequence_, page->first_sequence);
+    if (page->follows_restore) follows_rollback_ = false;
     // The shard went back to before the backup, so these batches only share their numbers with the earlier
     // ones. The blobs are where the later history has put them.
     if (page->first_sequence < std::exchange(previous_page_sequence_, page->first_sequence)) {
       unapplied_sequence_ = page->first_sequence;
+      follows_rollback_ = true;
       fragments_.reset();
     }
     uint64_t sequence = page->first_sequence;
@@ -198,7 +201,7 @@ class Replay {
       auto list = decode_record<LayoutChangeList>(*fragments_);
       for (LayoutChange& change : list.changes) {
         co_await state_.leadership.wait_for_capacity();
-        co_await replay_layout_change(state_, std::move(change));
+        co_await replay_layout_change(state_, std::move(change), follows_rollback_);
       }
     }
     co_await yield_now();
@@ -259,6 +262,7 @@ class Replay {
   uint64_t next_sequence_ = 0;
   uint64_t unapplied_sequence_ = 0;  // Below `next_sequence_` only after the shard went back in time.
   uint64_t previous_page_sequence_ = 0;
+  bool follows_rollback_ = false;         // The versions of the present page repeat those of earlier ones.
   std::optional<std::string> fragments_;  // Empty if the first fragment is missing.
 };
 

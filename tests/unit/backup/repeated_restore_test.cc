@@ -432,6 +432,26 @@ SIMULATION_TEST_F(SoleMetadataNode, RestoreFollowsTheLayoutsOfADiskFromBeforeThe
   co_await expect_intact_files();
 }
 
+// The old disk knows neither the files nor the change log.
+SIMULATION_TEST_F(SoleMetadataNode, OldDiskKeepsTheBlobsOfALaterBackup) {
+  co_await start_cluster();
+  CO_ASSERT_OK(co_await put_file("/first", make_contents(0)));
+  SimulatedHost& host = cluster.get_host("meta-0");
+  const DiskSnapshot old_disk = host.get_disk().take_snapshot("/data");
+  CO_ASSERT_ASSIGN(const Attributes file, co_await put_file("/0", make_contents(0)));
+  inode_ids = {file.inode_id};
+  co_await back_up("/backups/1");
+  co_await sleep_for(5s);
+  host.kill();
+  host.get_disk().restore_snapshot(old_disk);
+  cluster.start_node("meta-0");
+  co_await wait_for_restore();
+  co_await sleep_for(10min);
+  co_await collect_garbage();
+  co_await restore({"/backups/1"});
+  co_await expect_intact_files();
+}
+
 SIMULATION_TEST_F(RepeatedRestore, TargetsRefuseTheDeletionsOfEarlierIncarnations) {
   co_await back_up_new_files();
   for (int restore_count = 0; restore_count < 2; ++restore_count) {

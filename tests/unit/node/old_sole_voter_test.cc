@@ -40,29 +40,39 @@ struct OldSoleVoter : ClusterFixture {
     }
   }
 
-  // No `meta` list has the new nodes, so the old disk serves for two minutes after a power cut.
-  Task<> serve_from_old_disk(bool has_open_grant) {
+  Task<Status> connect_and_put_files(char letter) {
+    RIDGE_CO_ASSIGN(const auto client, co_await connect_client());
+    co_return co_await put_files(*client, letter);
+  }
+
+  // No `meta` list has the new nodes, and the old disk runs without them for minutes after a power cut.
+  // With `has_uninformed_server`, storage-0 is down during the growth, and returns before the other servers.
+  Task<> serve_from_old_disk(bool has_open_grant, bool has_uninformed_server = false) {
     CO_ASSERT_OK(co_await start_cluster({.meta_count = 1, .has_trash = true}));
     CO_ASSERT_ASSIGN(auto client, co_await connect_client());
     if (has_open_grant) CO_ASSERT_OK(co_await put_files(*client, 'a'));
     SimulatedHost& host = cluster->get_host("meta-0");
     const DiskSnapshot old_disk = host.get_disk().take_snapshot("/data");
+    if (has_uninformed_server) cluster->get_host("storage-0").crash();
     for (const char* name : {"meta-1", "meta-2"}) cluster->start_node(name);
     CO_ASSERT_OK(co_await put_files(*client, 'b'));
     co_await sleep_for(20s);
-    CO_ASSERT_OK(co_await cluster->wait_until_ready());
+    if (!has_uninformed_server) CO_ASSERT_OK(co_await cluster->wait_until_ready());
     client.reset();
 
     for (const std::string& name : cluster->get_meta_names()) cluster->get_host(name).crash();
     for (const std::string& name : cluster->get_storage_names()) cluster->get_host(name).crash();
     host.get_disk().restore_snapshot(old_disk);
+    if (has_uninformed_server) {
+      for (const char* name : {"meta-0", "storage-0"}) cluster->start_node(name);
+      co_await sleep_for(2min);
+    }
     for (const std::string& name : cluster->get_storage_names()) cluster->start_node(name);
+    if (has_uninformed_server) co_await sleep_for(1min);
     for (const char letter : {'c', 'd'}) {
       host.crash();
       cluster->start_node("meta-0");
-      CO_ASSERT_ASSIGN(client, co_await connect_client());
-      CO_ASSERT_OK(co_await put_files(*client, letter));
-      client.reset();
+      EXPECT_FALSE(co_await connect_and_put_files(letter));
       co_await sleep_for(1min);
     }
     for (const std::string& name : cluster->get_meta_names()) cluster->start_node(name);
@@ -132,10 +142,25 @@ SIMULATION_TEST_F(OldSoleVoter, YieldsToAClusterOfSevenNodes) { co_await restart
 
 SIMULATION_TEST_F(OldSoleVoter, YieldsAfterItHasLed) { co_await restart_with_old_disk(3, false, 10s); }
 
-SIMULATION_TEST_F(OldSoleVoter, DISABLED_KeepsTheBlobsOfLaterGrants) { co_await serve_from_old_disk(false); }
+SIMULATION_TEST_F(OldSoleVoter, KeepsTheBlobsOfLaterGrants) { co_await serve_from_old_disk(false); }
 
-SIMULATION_TEST_F(OldSoleVoter, DISABLED_KeepsTheLaterBlobsOfItsOpenGrants) {
-  co_await serve_from_old_disk(true);
+SIMULATION_TEST_F(OldSoleVoter, KeepsTheLaterBlobsOfItsOpenGrants) { co_await serve_from_old_disk(true); }
+
+SIMULATION_TEST_F(OldSoleVoter, KeepsTheLaterBlobsIfAnUninformedServerStartsFirst) {
+  co_await serve_from_old_disk(true, true);
+}
+
+SIMULATION_TEST_F(OldSoleVoter, CurrentDiskServesOnceAnyTargetAnswers) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 1, .has_trash = true}));
+  CO_ASSERT_OK(co_await connect_and_put_files('a'));
+  co_await sleep_for(5s);
+  for (const std::string& name : cluster->get_storage_names()) cluster->get_host(name).crash();
+  cluster->get_host("meta-0").crash();
+  cluster->start_node("meta-0");
+  CO_ASSERT_ASSIGN(const auto client, co_await connect_client());
+  EXPECT_FALSE(co_await client->get_namespace().get_inode({}, kRootInode));
+  cluster->start_node("storage-1");
+  EXPECT_OK(co_await client->get_namespace().get_inode({}, kRootInode));
 }
 
 SIMULATION_TEST_F(OldSoleVoter, RestartedSurvivorReplacesTheDiscardedHistory) {

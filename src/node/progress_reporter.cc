@@ -1,0 +1,170 @@
+#include "node/progress_reporter.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/format_version.h"
+#include "base/simulation_hooks.h"
+#include "meta/records.h"
+#include "node/disk_sequence.h"
+#include "root/records.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kReportInterval = 1s;
+constexpr Duration kFirstWarningDelay = 2s;
+constexpr Duration kWarningInterval = 10s;
+constexpr size_t kMaxCallCount = 64;
+constexpr CallOptions kCallOptions{.timeout = 2s};
+
+}  // namespace
+
+ProgressReporter::ProgressReporter(Leadership& leadership, ReplicaHost& host, RpcClient& client,
+                                   const std::unique_ptr<ClusterConnection>& connection)
+    : shard_id_(leadership.get_shard_id()),
+      leadership_(leadership),
+      host_(host),
+      client_(client),
+      connection_(connection) {
+  if (initial_progress_.index > 0) --initial_progress_.index;  // The empty entry that started the term.
+}
+
+Task<> ProgressReporter::confirm_disk(bool starts_incarnation) {
+  starts_incarnation_ = starts_incarnation;
+  needs_answers_ = initial_progress_.sole_voter_id != MetaNodeId{} && !starts_incarnation;
+  if (needs_answers_ && shard_id_ == kRootShard) {
+    scan_prefix(*BackgroundTransaction(leadership_), make_key(TargetRecord::kKeyPrefix),
+                [this](std::string_view /*suffix*/, std::string_view value) {
+                  stored_targets_.push_back(decode_record<TargetRecord>(value).info);
+                });
+  }
+  warning_time_ = get_time() + kFirstWarningDelay;
+  tasks_.spawn(run_calls());
+  if (needs_answers_) co_await confirmed_.wait();
+}
+
+GroupProgress ProgressReporter::read_progress() const {
+  const std::vector<LogStatus> logs = host_.list_logs();
+  const LogStatus& log = *std::ranges::find(logs, shard_id_, &LogStatus::shard_id);
+  return {shard_id_, log.committed_incarnation, log.configuration_epoch, log.sole_voter_id,
+          log.sole_voter_id != MetaNodeId{} ? log.committed_index : 0};
+}
+
+std::vector<const TargetInfo*> ProgressReporter::list_targets() const {
+  std::vector<const TargetInfo*> targets;
+  for (const TargetInfo& target : connection_ ? connection_->get_map()->targets : stored_targets_) {
+    if (!target.is_declared_lost) targets.push_back(&target);
+  }
+  return targets;
+}
+
+Task<> ProgressReporter::run_calls() {
+  uint64_t configuration_epoch = 0;
+  GroupProgress progress;
+  // Only a sole voter's change of the voters is urgent.
+  for (TimePoint report_time = get_time();;
+       co_await sleep_for(progress.index != 0 ? kPollInterval : kReportInterval)) {
+    progress = read_progress();
+    // A group that still has the voters of its format never had a sole voter.
+    if (progress == GroupProgress{shard_id_}) continue;
+    const bool is_waiting = needs_answers_ && !confirmed_.is_set();
+    if (get_time() < report_time && !is_waiting && progress.configuration_epoch == configuration_epoch)
+      continue;
+    configuration_epoch = progress.configuration_epoch;
+    report_time = get_time() + kReportInterval;
+    co_await call_targets(progress);
+    evaluate_answers();
+  }
+}
+
+Task<> ProgressReporter::call_targets(GroupProgress progress) {
+  // It keeps the elements of list_targets() alive.
+  const std::shared_ptr<const ClusterMap> map = connection_ ? connection_->get_map() : nullptr;
+  const bool can_report =
+      map && is_feature_enabled(Feature::kFormatVersion6, map->format_version) && !is_disk_old();
+  const std::vector<WitnessAddress> witnesses =
+      can_report && progress.index != 0 ? select_witnesses(*map) : std::vector<WitnessAddress>();
+  for (const TargetInfo* target : list_targets()) {
+    co_await calls_.join(kMaxCallCount - 1);
+    const TargetCalls& calls = targets_[target->id];
+    if (calls.is_calling) continue;
+    if (needs_answers_ && !calls.has_answered) {
+      calls_.spawn(call_target(target->id, target->address, std::nullopt));
+      continue;
+    }
+    // Every target gets each change of the voters, and only the witnesses get each index.
+    std::optional<GroupProgress> known_progress = calls.recorded_progress;
+    if (known_progress && std::ranges::count(witnesses, target->id, &WitnessAddress::target_id) == 0)
+      known_progress->index = progress.index;
+    if (can_report && target->state == TargetState::kUp && known_progress != progress)
+      calls_.spawn(call_target(target->id, target->address, progress));
+  }
+}
+
+Task<> ProgressReporter::call_target(TargetId target_id, Address address,
+                                     std::optional<GroupProgress> progress) {
+  targets_[target_id].is_calling = true;
+  const RecordDiskSequenceRequest request{.progress = progress,
+                                          .should_replace_progress = progress && starts_incarnation_};
+  const auto reply = co_await client_.call(address, get_witness_route(target_id), request, kCallOptions);
+  TargetCalls& calls = targets_[target_id];
+  calls.is_calling = false;
+  calls.was_asked = true;
+  if (reply) {
+    calls.has_answered = true;
+    calls.recorded_progress = progress;
+  }
+  if (progress) co_return;
+  if (reply) {
+    const auto group = std::ranges::find(reply->groups, shard_id_, &GroupProgress::shard_id);
+    if (group != reply->groups.end() && group->get_rank() > witnessed_progress_.get_rank())
+      witnessed_progress_ = *group;
+  }
+  evaluate_answers();
+}
+
+void ProgressReporter::evaluate_answers() {
+  if (!needs_answers_ || (confirmed_.is_set() && !is_disk_old())) return;
+  const std::vector<const TargetInfo*> targets = list_targets();
+  std::vector<TargetId> silent_ids;
+  bool were_all_asked = true;
+  for (const TargetInfo* target : targets) {
+    were_all_asked &= targets_[target->id].was_asked;
+    if (!targets_[target->id].has_answered) silent_ids.push_back(target->id);
+  }
+  const bool has_newer_replicas =
+      is_disk_old() && witnessed_progress_.sole_voter_id != initial_progress_.sole_voter_id;
+  if (is_disk_old() && !has_newer_replicas && silent_ids.empty()) {
+    RIDGE_RECORD_BRANCH("sole voter's old disk started an incarnation");
+    spdlog::error(
+        "group {}: this disk is old, and no other node has the group: it ends at index {}, but a "
+        "target knows index {}; the changes in between are lost",
+        shard_id_, initial_progress_.index, witnessed_progress_.index);
+    return host_.end_term(shard_id_, /*should_start_incarnation=*/true);
+  }
+  // Only the root group can give a target another address, or declare it lost. It has no files.
+  const bool has_evidence = !is_disk_old() && (silent_ids.size() < targets.size() || targets.empty());
+  const bool may_serve = shard_id_ == kRootShard ? !has_newer_replicas : has_evidence;
+  if (may_serve && were_all_asked) confirmed_.set();
+  if (may_serve) return;
+  if (confirmed_.is_set()) return host_.end_term(shard_id_, /*should_start_incarnation=*/false);
+  if (get_time() < warning_time_) return;
+  warning_time_ = get_time() + kWarningInterval;
+  if (has_newer_replicas) {
+    spdlog::warn(
+        "group {} waits for the other metadata nodes, because a target proves that this disk is from "
+        "before they joined; start them, or run 'ridge metadata override --sole-voter' if they are destroyed",
+        shard_id_);
+  } else {
+    spdlog::warn(
+        "group {} waits for the targets {}, which know whether this disk is old; start their servers, or "
+        "run 'ridge server fail' if they are destroyed",
+        shard_id_, fmt::join(silent_ids, ", "));
+  }
+}
+
+}  // namespace ridge
