@@ -45,11 +45,11 @@ struct InodeRecord {
   std::optional<InodeSummary> present;
   std::vector<LoggedDeletion> deletions_by_restore_count;
   std::vector<LoggedDeletion> undone_deletions_by_restore_count;  // Of an inode that the backup lacks.
-  // The state that each next incarnation has inherited. The sequence is zero if it has inherited no change.
-  std::vector<LoggedDeletion> inherited_deletions_by_restore_count;
   bool is_unreadable = false;
   bool has_unknown_permissions = false;
   std::vector<LoggedPermissions> permissions_by_restore_count;
+  // The state that each next incarnation has inherited. The sequence is zero if it has inherited no change.
+  std::vector<LoggedDeletion> inherited_deletions_by_restore_count;
 };
 
 // Selects the older or the newer summary.
