@@ -109,7 +109,13 @@ Status check_attribute_change(const Caller& caller, const AttributeChange& chang
 }  // namespace
 
 Caller make_caller(const Identity& identity, const Credentials& asserted_credentials) {
-  if (identity.role != Role::kUser) return {.credentials = asserted_credentials, .key_id = identity.key_id};
+  if (identity.role != Role::kUser) {
+    // Only the header's `assumed_path` is validated, and it can be long.
+    const auto& [user_id, group_id, group_ids, is_prechecked, capabilities, assumed_path, umask] =
+        asserted_credentials;
+    return {.credentials = {user_id, group_id, group_ids, is_prechecked, capabilities, {}, umask},
+            .key_id = identity.key_id};
+  }
   return {.credentials = {.user_id = identity.user_id,
                           .group_id = identity.group_ids.empty() ? kOverflowId : identity.group_ids.front(),
                           .supplementary_group_ids = identity.group_ids,

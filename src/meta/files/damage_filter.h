@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include "meta/files/file_state.h"
 
@@ -27,18 +27,23 @@ class DamageFilter {
  private:
   // The access that the caller has to a directory and all above it.
   struct DirectoryAccess {
-    std::string path;  // Empty for the root.
+    const DirectoryAccess* parent = nullptr;  // Null for the root.
+    std::string name;
+    size_t path_length = 0;
     bool is_searchable = false;
     bool is_readable = false;
   };
 
   // Returns an empty string if there is none.
   Task<Result<std::string>> find_visible_path(InodeId inode_id);
-  Task<Result<DirectoryAccess>> get_directory_access(InodeId directory_id);
+  Task<Result<const DirectoryAccess*>> get_directory_access(InodeId directory_id);
+  // Once `long_path_budget_bytes_` is used up, "..." replaces the beginning of a path over kMaxPathLength.
+  std::string make_path(const DirectoryAccess& directory, std::string_view name);
 
   FileState& state_;
   const Caller caller_;
-  absl::flat_hash_map<InodeId, DirectoryAccess> directories_;
+  size_t long_path_budget_bytes_ = 4 * kMiB;
+  absl::node_hash_map<InodeId, DirectoryAccess> directories_;
 };
 
 }  // namespace ridge

@@ -1,7 +1,6 @@
 #include "meta/jobs/job_coordinator.h"
 
 #include "base/simulation_hooks.h"
-#include "meta/jobs/job_walker.h"
 #include "meta/jobs/tree_operation.h"
 #include "meta/namespace/operations.h"
 #include "meta/records.h"
@@ -28,7 +27,7 @@ void store_record(Transaction& transaction, const TreeJobRecord& record) {
 }  // namespace
 
 TreeJobCoordinator::TreeJobCoordinator(Namespace& services)
-    : services_(services), task_permits_(kMaxTaskCount) {
+    : services_(services), budget_(kMaxTaskCount) {
   scan_prefix(*BackgroundTransaction(shard_.get_leadership()),
               make_key(KeyPrefix::kExtended, ExtendedKey::kTreeJob),
               [this](std::string_view /*key*/, std::string_view value) {
@@ -63,7 +62,6 @@ Result<StartTreeJobRequest::Reply> TreeJobCoordinator::create_job(RequestContext
                        .link = operation->changes_tree ? request.link : Link(),
                        .credentials = caller.credentials,
                        .should_report_successes = request.should_report_successes};
-  record.credentials.assumed_path.clear();
   store_record(context.transaction, record);
   start_run(record);
   return StartTreeJobRequest::Reply{record.job_id};
@@ -109,7 +107,7 @@ void TreeJobCoordinator::start_run(TreeJobRecord record) {
 }
 
 Task<> TreeJobCoordinator::walk_while_polled(TreeJobRun& run) {
-  while (!co_await run.run_while_polled(walk_job_tree(services_, run, task_permits_))) {
+  while (!co_await run.run_while_polled(walk_job_tree(services_, run, budget_))) {
     RIDGE_RECORD_BRANCH("tree job suspended");
     run.progress.totals = {};
     run.stall_cause.reset();

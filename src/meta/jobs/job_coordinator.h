@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "meta/jobs/job_run.h"
+#include "meta/jobs/job_walker.h"
 #include "meta/namespace/namespace.h"
 
 namespace ridge {
@@ -36,7 +36,7 @@ class TreeJobCoordinator {
   Namespace& services_;
   Shard& shard_ = services_.shard;
   absl::flat_hash_map<uint64_t, std::shared_ptr<TreeJobRun>> runs_;  // By job id.
-  Semaphore task_permits_;
+  JobWalkBudget budget_;
   TaskGroup tasks_;
 };
 

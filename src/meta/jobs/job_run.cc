@@ -22,10 +22,13 @@ TreeJobRun::TreeJobRun(TreeJobRecord job_record, uint64_t run_id, Duration poll_
       progress(record.result.value_or(TreeJobProgress{run_id})),
       poll_timeout_(poll_timeout) {}
 
-Task<> TreeJobRun::add_event(TreeEvent event) {
+Task<> TreeJobRun::wait_for_event_space() {
   while (buffered_bytes_ >= kMaxBufferedBytes) co_await polled_.wait();
+}
+
+void TreeJobRun::add_event(TreeEvent event) {
   if (event.error) ++progress.failure_count;
-  if (poll_timeout_ == Duration{}) co_return;
+  if (poll_timeout_ == Duration{}) return;
   buffered_bytes_ += get_event_size(event);
   events_.push_back(std::move(event));
   reply_available_.notify_all();

@@ -28,8 +28,9 @@ class TreeJobRun {
   // requester, which keeps no events.
   TreeJobRun(TreeJobRecord job_record, uint64_t run_id, Duration poll_timeout);
 
-  // Waits while the buffer is full.
-  Task<> add_event(TreeEvent event);
+  // Call it before building an event, whose path may be long.
+  Task<> wait_for_event_space();
+  void add_event(TreeEvent event);
   void record_poll(const PollTreeJobRequest& request);
   // Waits briefly for an event, a challenge or mark_as_finished().
   Task<PollTreeJobReply> wait_for_reply();

@@ -16,6 +16,8 @@ constexpr uint64_t kMaxConcurrentStepCount = 32;
 // A page therefore counts as one step for each kEntriesPerStep entries of the shard's last page.
 constexpr uint64_t kEntriesPerStep = 32;
 constexpr uint64_t kMaxPageWeight = kMaxConcurrentStepCount / 2;
+// A step with a path up to this size does not wait for JobWalkBudget::long_path_bytes.
+constexpr uint64_t kMaxShortPathBytes = RIDGE_STEP_SIZE(16) * 256;
 constexpr Duration kStepRetryDelay = 250ms;
 
 // A directory that is being visited. The top one is the root's parent, and has no name.
@@ -24,6 +26,7 @@ struct JobDirectory {
   InodeId id{};
   std::string name;
   size_t depth = 0;
+  uint64_t path_bytes = 0;  // The memory of its Credentials::assumed_path.
   Status listing_status;
 };
 
@@ -52,8 +55,8 @@ std::string make_relative_path(const JobDirectory& directory, std::string_view n
 
 class JobWalker {
  public:
-  JobWalker(Namespace& services, TreeJobRun& run, Semaphore& task_permits)
-      : services_(services), run_(run), task_permits_(task_permits) {}
+  JobWalker(Namespace& services, TreeJobRun& run, JobWalkBudget& budget)
+      : services_(services), run_(run), budget_(budget) {}
 
   Task<> visit_root() {
     const JobDirectory parent{.id = job_.link.directory_id};
@@ -77,6 +80,20 @@ class JobWalker {
     return {ErrorCode::kInterrupted, "the job was cancelled"};
   }
 
+  template <typename Request>
+  Task<Result<typename Request::Reply>> call_shard(ShardId shard_id, const JobDirectory& directory,
+                                                   const Request& step) {
+    Semaphore::Permit permit;
+    if (operation_.changes_tree && directory.path_bytes > kMaxShortPathBytes) {
+      permit = co_await budget_.long_path_bytes.acquire(
+          std::min(directory.path_bytes, JobWalkBudget::kMaxLongPathBytes));
+    }
+    if (job_.is_cancelled) co_return record_cancellation();
+    Request request = step;
+    request.scope = make_scope(directory);
+    co_return co_await services_.shard.get_connection().call_shard(shard_id, request);
+  }
+
   // Repeats `request` until the shard that has `position` answers. Returns kInterrupted after a cancellation.
   template <typename Request>
   Task<Result<typename Request::Reply>> send_step(const JobDirectory& directory, DirectoryCursor position,
@@ -86,9 +103,7 @@ class JobWalker {
       const ShardId shard_id = services_.router.get_shard(directory.id, position);
       ShardWindow& window = windows_[shard_id];
       const Semaphore::Permit permit = co_await window.step_permits.acquire(kIsPage ? window.page_weight : 1);
-      if (job_.is_cancelled) co_return record_cancellation();
-      request.scope = make_scope(directory);
-      auto reply = co_await services_.shard.get_connection().call_shard(shard_id, request);
+      auto reply = co_await call_shard(shard_id, directory, request);
       run_.stall_cause.reset();
       if constexpr (kIsPage) {
         if (reply) window.page_weight = get_page_weight(*reply);
@@ -106,8 +121,8 @@ class JobWalker {
 
   // Runs `task` in `tasks`, or to its end if there is no permit.
   Task<> start_task(TaskGroup& tasks, Task<> task) {
-    if (task_permits_.get_available_count() == 0) co_return co_await task;
-    tasks.spawn(hold_permit(std::move(task), co_await task_permits_.acquire()));
+    if (budget_.task_permits.get_available_count() == 0) co_return co_await task;
+    tasks.spawn(hold_permit(std::move(task), co_await budget_.task_permits.acquire()));
   }
 
   Task<> record_page(const JobDirectory& directory, TreePageResult result) {
@@ -117,8 +132,10 @@ class JobWalker {
     for (const LinkedFile& file : result.linked_files) {
       if (linked_file_ids_.insert_id(file.inode_id)) progress.totals.add_saturated(file.totals);
     }
-    for (TreeEvent& event : result.events)
-      co_await run_.add_event({make_relative_path(directory, event.path), std::move(event.error)});
+    for (TreeEvent& event : result.events) {
+      co_await run_.wait_for_event_space();
+      run_.add_event({make_relative_path(directory, event.path), std::move(event.error)});
+    }
   }
 
   // Visits the positions [cursor, end) of `directory`, and all that is below them.
@@ -153,7 +170,8 @@ class JobWalker {
   }
 
   Task<> visit_directory(const JobDirectory& parent, NamedEntry named) {
-    JobDirectory directory{&parent, named.entry.inode_id, named.name, parent.depth + 1};
+    JobDirectory directory{&parent, named.entry.inode_id, named.name, parent.depth + 1,
+ parent.path_bytes + sizeof(PathStep) + named.name.size()};
     Status& status = directory.listing_status;
     if (parent.depth > kMaxTreeJobDepth) {
       status = make_error(ErrorCode::kTooLarge, "it is over {} levels deep; move it nearer to the top",
@@ -177,13 +195,14 @@ class JobWalker {
     }
     run_.progress.success_count += uint64_t{status.has_value()};
     if (status && !job_.should_report_successes) co_return;
-    co_await run_.add_event(
+    co_await run_.wait_for_event_space();
+    run_.add_event(
         {make_relative_path(parent, named.name), status ? std::nullopt : std::optional(status.error())});
   }
 
   Namespace& services_;
   TreeJobRun& run_;
-  Semaphore& task_permits_;
+  JobWalkBudget& budget_;
   const TreeJobRecord& job_ = run_.record;
   const TreeOperation& operation_ = *find_tree_operation(job_.kind);
   absl::node_hash_map<ShardId, ShardWindow> windows_;
@@ -192,8 +211,8 @@ class JobWalker {
 
 }  // namespace
 
-Task<> walk_job_tree(Namespace& services, TreeJobRun& run, Semaphore& task_permits) {
-  co_await JobWalker(services, run, task_permits).visit_root();
+Task<> walk_job_tree(Namespace& services, TreeJobRun& run, JobWalkBudget& budget) {
+  co_await JobWalker(services, run, budget).visit_root();
 }
 
 }  // namespace ridge

@@ -54,7 +54,7 @@ class PageRemover {
     Namespace& services = step_.get_services();
     const ShardId shard_id = services.shard.get_id();
     const InodeId directory_id = step_.get_scope().directory_id;
-    Plan plan{.caller = {step_.get_scope().credentials}};
+    Plan plan{.caller = make_caller(services.shard.get_internal_identity(), step_.get_scope().credentials)};
     Result<InspectEntryReply> inspection = inspect_own_entry(services, plan, {directory_id, files[0].name});
     std::vector<std::pair<const NamedEntry*, ShardChanges>> removals;
     for (const NamedEntry& file : files) {

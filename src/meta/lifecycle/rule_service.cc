@@ -16,12 +16,6 @@ constexpr size_t kMaxTableBytes = 12 * kMiB;
 // The share of a user is the same for bytes as for rules.
 constexpr size_t kMaxUserBytes = kMaxTableBytes / (kMaxLifecycleRuleCount / kMaxUserLifecycleRuleCount);
 
-Credentials make_author(const Caller& caller) {
-  Credentials author = caller.credentials;
-  author.assumed_path.clear();
-  return author;
-}
-
 Status check_delay(std::string_view option, Duration delay, Duration min_delay) {
   if (delay >= min_delay && delay <= kMaxLifecycleDelay) return {};
   return make_error(ErrorCode::kInvalidArgument, "{} is {} s; it must be from {} s to {} days", option,
@@ -59,7 +53,7 @@ Status check_table_capacity(const LifecycleRuleTable& table, const Caller& calle
                       kMaxLifecycleRuleCount);
   const uint32_t user_id = caller.credentials.user_id;
   size_t user_rule_count = 0;
-  size_t user_bytes = encode(make_author(caller)).size();
+  size_t user_bytes = encode(caller.credentials).size();
   size_t table_bytes = user_bytes;
   for (const LifecycleRule& rule : table.rules) {
     const size_t rule_bytes = encode(rule).size();
@@ -243,7 +237,7 @@ Result<EmptyReply> LifecycleRuleService::apply_request(RequestContext& context,
     // An override may have discarded higher ids.
     if (!keeps_id) table.last_rule_id = std::max(table.last_rule_id + 1, get_wall_time_s());
     LifecycleRule rule{request.directory_id, keeps_id ? old_rule->id : table.last_rule_id, *request.actions,
-                       make_author(context.caller)};
+                       context.caller.credentials};
     table.rules.insert(
         std::ranges::lower_bound(table.rules, request.directory_id, {}, &LifecycleRule::directory_id),
         std::move(rule));

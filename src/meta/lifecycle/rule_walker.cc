@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/all_shards.h"
-#include "meta/jobs/job_walker.h"
 #include "meta/records.h"
 
 namespace ridge {
@@ -15,7 +14,7 @@ constexpr uint64_t kMaxTaskCount = 256;  // Of all walks of a shard.
 }  // namespace
 
 RuleWalker::RuleWalker(Namespace& services, RuleResolver& resolver)
-    : services_(services), resolver_(resolver), task_permits_(kMaxTaskCount) {
+    : services_(services), resolver_(resolver), budget_(kMaxTaskCount) {
   tasks_.spawn(dispatch_walks());
 }
 
@@ -55,7 +54,7 @@ Task<Status> RuleWalker::walk_tree(InodeId directory_id, LifecycleWalk walk) {
   if (resolver_.find_rule(path) == nullptr) co_return {};
   TreeJobRun run({.kind = TreeJobKind::kApplyRules, .root_id = directory_id}, /*run_id=*/0,
                  /*poll_timeout=*/0s);
-  co_await walk_job_tree(services_, run, task_permits_);
+  co_await walk_job_tree(services_, run, budget_);
   if (run.progress.failure_count > 0) {
     spdlog::warn("lifecycle rules skip {} directories below inode {}, which were removed or are too deep",
                  run.progress.failure_count, directory_id);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "meta/jobs/job_walker.h"
 #include "meta/jobs/tree_operation.h"
 #include "meta/lifecycle/lifecycle_index.h"
 #include "meta/lifecycle/rule_resolver.h"
@@ -22,7 +23,7 @@ class RuleWalker {
   RuleResolver& resolver_;
   Shard& shard_ = services_.shard;
   absl::flat_hash_set<InodeId> running_ids_;
-  Semaphore task_permits_;
+  JobWalkBudget budget_;
   TaskGroup tasks_;
 };
 
