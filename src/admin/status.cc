@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "admin/cluster_admin.h"
+#include "base/saturation.h"
 #include "admin/cluster_view.h"
 #include "protocol/failed_save_messages.h"
 
@@ -23,11 +24,15 @@ void add_elements(std::vector<uint64_t>& totals, const std::vector<uint64_t>& va
 }
 
 void add_shard_status(ShardStatus& total, const ShardStatus& shard) {
+  const FileCounts previous = total.counts;
   add_file_counts(total.counts, shard.counts);
+  total.counts.logical_bytes = add_saturating(previous.logical_bytes, shard.counts.logical_bytes);
+  total.counts.unprotected_bytes =
+      add_saturating(previous.unprotected_bytes,
+                     add_saturating(shard.counts.unprotected_bytes, shard.outage_counts.unprotected_bytes));
   total.counts.degraded_file_count += shard.outage_counts.degraded_file_count;
   total.counts.unprotected_file_count += shard.outage_counts.unprotected_file_count;
-  total.counts.unprotected_bytes += shard.outage_counts.unprotected_bytes;
-  total.outage_counts.unprotected_bytes += shard.outage_counts.unprotected_bytes;
+  total.outage_counts.unprotected_bytes = add_saturating(total.outage_counts.unprotected_bytes, shard.outage_counts.unprotected_bytes);
   total.outage_counts.degraded_file_count += shard.outage_counts.degraded_file_count;
   total.outage_counts.unprotected_file_count += shard.outage_counts.unprotected_file_count;
   total.outage_counts.unavailable_file_count += shard.outage_counts.unavailable_file_count;

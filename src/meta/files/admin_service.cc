@@ -86,7 +86,7 @@ Task<Result<ShardStatus>> AdminService::get_status(const Identity& /*identity*/,
   }
   Transaction& transaction = state_.leadership.begin_transaction();
   state_.totals.depend_on_counts(state_.leadership, transaction);
-  status.counts = state_.totals.get().counts;
+  status.counts = state_.totals.get_saturated_counts();
   status.statistics = state_.statistics;
   status.running_task_count = resyncer_.get_running_task_count();
   status.open_grant_count = state_.grants.get_open_grant_count();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/format_version.h"
 #include "base/simulation_hooks.h"
 
 namespace ridge {
@@ -170,6 +171,7 @@ void FileState::flush(Transaction& transaction) {
   grants.flush(transaction);
   deletions.flush(transaction);
   target_index.flush(transaction);
+  if (is_feature_enabled(Feature::kFormatVersion6, shard.get_map().format_version)) totals.enable_high_bits();
   totals.flush(transaction);
   changes.flush(transaction);
 }

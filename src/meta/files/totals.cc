@@ -14,6 +14,13 @@ void add_demand(std::vector<PoolDemand>& totals, const PoolDemand& demand, int s
   if (total->byte_count == 0) totals.erase(total);
 }
 
+// Adds the carry of `low_bits` + `change` to `high_bits`. `change` is the signed change of one file.
+void add_carry(uint64_t& high_bits, uint64_t low_bits, uint64_t change) {
+  high_bits += uint64_t{low_bits + change < low_bits};
+  // `high_bits` lacks the carries from before format version 6.
+  if (static_cast<int64_t>(change) < 0 && high_bits > 0) --high_bits;
+}
+
 }  // namespace
 
 FileCounts count_file(const InodeContents& contents, bool has_name) {
@@ -51,7 +58,16 @@ FileCounts count_file(const Inode& inode) {
 FileTotals::FileTotals(Transaction& transaction)
     : record_(load_record<Record>(transaction, make_key(FileKey::kTotals)).value_or(Record())) {}
 
+FileCounts FileTotals::get_saturated_counts() const {
+  FileCounts counts = record_.counts;
+  if (record_.logical_bytes_high > 0) counts.logical_bytes = UINT64_MAX;
+  if (record_.unprotected_bytes_high > 0) counts.unprotected_bytes = UINT64_MAX;
+  return counts;
+}
+
 void FileTotals::add_counts(InodeId inode_id, const FileCounts& counts, ChunkIndex chunk_index) {
+  add_carry(record_.logical_bytes_high, record_.counts.logical_bytes, counts.logical_bytes);
+  add_carry(record_.unprotected_bytes_high, record_.counts.unprotected_bytes, counts.unprotected_bytes);
   add_file_counts(modify().counts, counts);
   if (!recount_ || inode_id >= recount_->end_inode_id) return;
   const auto next_index = recount_->next_chunk_indexes.find(inode_id);
@@ -90,7 +106,10 @@ void FileTotals::depend_on_counts(Leadership& leadership, Transaction& transacti
 }
 
 void FileTotals::flush(Transaction& transaction) {
-  if (std::exchange(is_dirty_, false)) transaction.put(make_key(FileKey::kTotals), encode(record_));
+  if (!std::exchange(is_dirty_, false)) return;
+  Record record = record_;
+  if (!has_stored_high_bits_) record.logical_bytes_high = record.unprotected_bytes_high = 0;
+  transaction.put(make_key(FileKey::kTotals), encode(record));
 }
 
 }  // namespace ridge

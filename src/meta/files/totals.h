@@ -37,6 +37,9 @@ class FileTotals {
     uint64_t minimum_version = 0;
     // The parts of `counts.deferred_bytes` outside of kDefaultPool, with domain counts like the one above.
     std::vector<PoolDemand> pool_demands;
+    // Bits 64 to 127 of two counts, which 16 sparse files can reach. Since format version 6.
+    uint64_t logical_bytes_high = 0;
+    uint64_t unprotected_bytes_high = 0;
   };
 
   // A recount in progress. Changes of the files that it has passed are applied to it, so that it can be
@@ -51,6 +54,8 @@ class FileTotals {
   explicit FileTotals(Transaction& transaction);
 
   const Record& get() const { return record_; }
+  // Returns `counts` with UINT64_MAX for each byte count that has wrapped around.
+  FileCounts get_saturated_counts() const;
   // Returns Record::minimum_version, or zero for an inode of the present incarnation.
   uint64_t get_minimum_version(InodeId inode_id) const {
     const InodeId first_new_id = make_inode_id(get_shard_id(inode_id), record_.first_new_inode_sequence);
@@ -70,11 +75,15 @@ class FileTotals {
   void depend_on_counts(Leadership& leadership, Transaction& transaction) const;
 
   std::optional<Recount>& get_recount() { return recount_; }
+  // Call it before flush() if the cluster has format version 6.
+  void enable_high_bits() { has_stored_high_bits_ = true; }
   void flush(Transaction& transaction);
 
  private:
   Record record_;
   bool is_dirty_ = false;
+  // A new leader may not have the newest map yet.
+  bool has_stored_high_bits_ = record_.logical_bytes_high > 0 || record_.unprotected_bytes_high > 0;
   std::optional<Recount> recount_;
 };
 

@@ -1,5 +1,6 @@
 #include "meta/files/repair/outage_counter.h"
 
+#include "base/saturation.h"
 #include "base/simulation_hooks.h"
 #include "cluster/target_states.h"
 #include "layout/health.h"
@@ -77,7 +78,7 @@ Task<> OutageCounter::run_scan(std::shared_ptr<Scan> scan) {
       if (std::exchange(counted_group, group) != group) counted_files.clear();
       const OutageCounts counts = assess_outage(file, scan->map);
       if (counts.unprotected_file_count > counted_files[file.inode.id].unprotected_file_count)
-        total.unprotected_bytes += file.inode.contents.layout.size;
+        total.unprotected_bytes = add_saturating(total.unprotected_bytes, file.inode.contents.layout.size);
       for (const auto member : {&OutageCounts::degraded_file_count, &OutageCounts::unprotected_file_count,
                                 &OutageCounts::unavailable_file_count}) {
         if (counts.*member > 0 && std::exchange(counted_files[file.inode.id].*member, 1) == 0)
