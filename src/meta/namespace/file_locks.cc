@@ -1,5 +1,6 @@
 #include "meta/namespace/file_locks.h"
 
+#include "base/format_version.h"
 #include "base/simulation_hooks.h"
 #include "meta/lock_holders.h"
 #include "meta/namespace/lock_queue.h"
@@ -15,16 +16,6 @@ constexpr Duration kMaxOfferWait = 2s;
 // At this count, the shard forgets a quarter of the holders, as far as they have expired.
 constexpr size_t kMaxHolderCount = 16384;
 constexpr size_t kMinRetainedHolderCount = kMaxHolderCount / 4 * 3;
-
-struct LockRecord {
-  std::vector<HeldLock> locks;
-};
-
-std::string make_lock_key(InodeId inode_id) { return make_key(KeyPrefix::kFileLock, inode_id); }
-
-std::vector<HeldLock> load_locks(Transaction& transaction, InodeId inode_id) {
-  return load_record<LockRecord>(transaction, make_lock_key(inode_id)).value_or(LockRecord{}).locks;
-}
 
 std::string make_lost_lock_key(SessionId session_id, InodeId inode_id) {
   return make_key(KeyPrefix::kExtended, ExtendedKey::kLockHolder, session_id, inode_id);
@@ -62,38 +53,50 @@ Status check_lock_access(const Caller& caller, const Inode& inode, const FileLoc
 
 FileLocks::FileLocks(Shard& shard) : shard_(shard) {
   const BackgroundTransaction transaction(shard_.get_leadership());
-  scan_prefix(*transaction, make_key(KeyPrefix::kFileLock),
-              [&](std::string_view key, std::string_view value) {
-                const auto inode_id = take_key_component<InodeId>(key);
-                for (const HeldLock& held : decode_record<LockRecord>(value).locks)
-                  holders_.emplace(held.session_id, inode_id);
-                change_conditions_[inode_id] = std::make_shared<Condition>();
-              });
+  table_.recover_locks(*transaction, [this](InodeId inode_id, const HeldLock& held) {
+    ++holders_[{held.session_id, inode_id}];
+    change_conditions_[inode_id] = std::make_shared<Condition>();
+  });
   shard_.add_session_end_hook([this](Transaction&, SessionId session_id) { end_session(session_id); });
 }
 
+bool FileLocks::is_live(const HeldLock& held) const {
+  return !shard_.get_lock_holders().is_expired(held.session_id);
+}
+
+std::vector<HeldLock> FileLocks::load_locks(Transaction& transaction, InodeId inode_id,
+                                            const HeldLock& request) const {
+  std::vector<HeldLock> locks = LockTable::load_main_locks(transaction, inode_id);
+  table_.append_separate_locks(locks, inode_id, request, std::bind_front(&FileLocks::is_live, this));
+  return locks;
+}
+
+std::vector<HeldLock> FileLocks::load_conflicting_locks(Transaction& transaction, InodeId inode_id,
+                                            const HeldLock& request) const {
+  std::vector<HeldLock> locks = LockTable::load_main_locks(transaction, inode_id);
+  table_.append_separate_locks(locks, inode_id, request, [](const HeldLock&) { return false; });
+  return locks;
+}
+
 void FileLocks::replace_locks(Transaction& transaction, InodeId inode_id,
-                              const std::vector<HeldLock>& old_locks, std::vector<HeldLock> new_locks) {
+                              const std::vector<HeldLock>& old_locks, const std::vector<HeldLock>& new_locks) {
   if (new_locks == old_locks) return;
-  for (const HeldLock& held : old_locks) holders_.erase({held.session_id, inode_id});
-  for (const HeldLock& held : new_locks) holders_.emplace(held.session_id, inode_id);
+  for (const HeldLock& held : new_locks) ++holders_[{held.session_id, inode_id}];
   for (const HeldLock& held : old_locks) {
-    if (!holders_.contains({held.session_id, inode_id})) close_deadlines_.erase({inode_id, held.session_id});
+    if (--holders_.at({held.session_id, inode_id}) > 0) continue;
+    holders_.erase({held.session_id, inode_id});
+    close_deadlines_.erase({inode_id, held.session_id});
   }
   std::shared_ptr<Condition>& condition = change_conditions_[inode_id];
   if (condition == nullptr) condition = std::make_shared<Condition>();
   condition->notify_all();
-  if (new_locks.empty()) {
+  const bool may_separate = is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version);
+  if (!table_.replace_locks(transaction, inode_id, old_locks, new_locks, may_separate))
     change_conditions_.erase(inode_id);
-    transaction.erase(make_lock_key(inode_id));
-  } else {
-    transaction.put(make_lock_key(inode_id), encode(LockRecord{std::move(new_locks)}));
-  }
 }
 
 std::vector<HeldLock> FileLocks::filter_live_locks(std::vector<HeldLock> locks) const {
-  std::erase_if(
-      locks, [this](const HeldLock& held) { return shard_.get_lock_holders().is_expired(held.session_id); });
+  std::erase_if(locks, [this](const HeldLock& held) { return !is_live(held); });
   return locks;
 }
 
@@ -127,7 +130,7 @@ void FileLocks::revoke_locks(Transaction& transaction, InodeId inode_id, std::ve
 
 bool FileLocks::holds_locks(SessionId session_id) const {
   const auto holder = holders_.lower_bound({session_id, InodeId{}});
-  return (holder != holders_.end() && holder->first == session_id) ||
+  return (holder != holders_.end() && holder->first.first == session_id) ||
          shard_.get_lock_holders().get_records().at(session_id).lost_file_count > 0;
 }
 
@@ -179,9 +182,15 @@ Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockR
     RIDGE_ASSIGN(const Inode inode, shard_.get_inodes().load(transaction, request.inode_id));
     RIDGE_TRY(check_lock_access(context.caller, inode, request.lock));
   }
-  const std::vector<HeldLock> old_locks = load_locks(transaction, request.inode_id);
-  std::vector<HeldLock> new_locks = old_locks;
   HeldLock change{context.session_id, request.lock};
+  // A release can also add a lock, by splitting one.
+  const bool are_separate_locks_full =
+      table_.count_separate_locks(request.inode_id) >= LockTable::kMaxSeparateLockCount;
+  const size_t max_lock_count = are_separate_locks_full ? LockTable::kMaxSeparateLockCount : kMaxFileLockCount;
+  const std::vector<HeldLock> old_locks = are_separate_locks_full
+                                              ? table_.load_all_locks(transaction, request.inode_id)
+                                              : load_locks(transaction, request.inode_id, change);
+  std::vector<HeldLock> new_locks = old_locks;
   const std::optional<FileLock> conflict = find_lock_conflict(filter_live_locks(old_locks), change);
   if (!conflict) {
     apply_lock(new_locks, change);
@@ -190,17 +199,17 @@ Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockR
     change.lock.mode = LockMode::kUnlocked;
     apply_lock(new_locks, change);
   }
-  const bool is_full = new_locks.size() > kMaxFileLockCount;
-  if (is_full && filter_live_locks(new_locks).size() > kMaxFileLockCount) {
+  const bool is_full = new_locks.size() > std::max(max_lock_count, old_locks.size());
+  if (is_full && filter_live_locks(new_locks).size() > max_lock_count) {
     return make_error(ErrorCode::kTooLarge, "inode {} has the most locked ranges allowed, {}",
-                      request.inode_id, kMaxFileLockCount);
+                      request.inode_id, max_lock_count);
   }
   if (!conflict) {
     revoke_locks(transaction, request.inode_id, new_locks, [&](const HeldLock& held) {
       return is_lock_conflict(held, change) || (is_full && holders.is_expired(held.session_id));
     });
   }
-  replace_locks(transaction, request.inode_id, old_locks, std::move(new_locks));
+  replace_locks(transaction, request.inode_id, old_locks, new_locks);
   if (conflict) {
     return make_error(ErrorCode::kWouldBlock, "inode {} is locked by process {} of another owner",
                       request.inode_id, conflict->process_id);
@@ -260,7 +269,7 @@ Task<Result<EmptyReply>> FileLocks::handle_announce_close(const Identity& identi
 
 bool FileLocks::has_conflict(InodeId inode_id, const HeldLock& lock) {
   const BackgroundTransaction transaction(shard_.get_leadership());
-  return find_lock_conflict(filter_live_locks(load_locks(*transaction, inode_id)), lock).has_value();
+  return find_lock_conflict(filter_live_locks(load_locks(*transaction, inode_id, lock)), lock).has_value();
 }
 
 Task<> FileLocks::wait_for_announced_closes(InodeId inode_id, HeldLock lock) {
@@ -289,7 +298,15 @@ void FileLocks::update_queue(InodeId inode_id, LockQueue& queue) {
   queue.remove_expired_waiters();
   if (!queue.has_changed_range()) return;
   const BackgroundTransaction transaction(shard_.get_leadership());
-  queue.make_offers(filter_live_locks(load_locks(*transaction, inode_id)));
+  const std::vector<HeldLock> main_locks = filter_live_locks(LockTable::load_main_locks(*transaction, inode_id));
+  queue.make_offers([&](const HeldLock& request) -> std::optional<HeldLock> {
+    const auto is_blocker = [&](const HeldLock& held) { return is_lock_conflict(held, request) && is_live(held); };
+    if (const auto held = std::ranges::find_if(main_locks, is_blocker); held != main_locks.end()) return *held;
+    std::vector<HeldLock> locks;
+    table_.append_separate_locks(locks, inode_id, request, std::bind_front(&FileLocks::is_live, this));
+    const auto held = std::ranges::find_if(locks, is_blocker);
+    return held == locks.end() ? std::nullopt : std::optional(*held);
+  });
 }
 
 Task<> FileLocks::run_queue(InodeId inode_id, std::shared_ptr<LockQueue> queue) {
@@ -398,8 +415,9 @@ TestLockReply FileLocks::test_lock(Transaction& transaction, const TestLockReque
                                    uint64_t check_sequence) {
   TestLockReply reply;
   std::vector<SessionId> unconfirmed_ids;
-  for (const HeldLock& held : filter_live_locks(load_locks(transaction, request.inode_id))) {
-    if (!is_lock_conflict(held, {request.header.session_id, request.lock})) continue;
+  const HeldLock tested{request.header.session_id, request.lock};
+  for (const HeldLock& held : filter_live_locks(load_conflicting_locks(transaction, request.inode_id, tested))) {
+    if (!is_lock_conflict(held, tested)) continue;
     if (held.lock.mode == LockMode::kExclusive || held.session_id == request.header.session_id ||
         get_holder_check(held.session_id)->confirmed_sequence >= check_sequence ||
         RIDGE_IS_BUG_PLANTED("shared-lock-not-confirmed"))
@@ -434,12 +452,12 @@ Task<Result<TestLockReply>> FileLocks::handle_test_lock(const Identity& identity
     const TestLockReply reply = test_lock(context.transaction, request, check_sequence);
     if (reply.conflict) return reply;
     // SQLite recovers a database after this answer.
-    const std::vector<HeldLock> old_locks = load_locks(context.transaction, request.inode_id);
+    const std::vector<HeldLock> old_locks = load_locks(context.transaction, request.inode_id, {context.session_id, request.lock});
     std::vector<HeldLock> new_locks = old_locks;
     revoke_locks(context.transaction, request.inode_id, new_locks, [&](const HeldLock& held) {
       return is_lock_conflict(held, {context.session_id, request.lock});
     });
-    replace_locks(context.transaction, request.inode_id, old_locks, std::move(new_locks));
+    replace_locks(context.transaction, request.inode_id, old_locks, new_locks);
     return reply;
   };
   co_return co_await shard_.run_read<TestLockReply>(identity, request.header, request.inode_id,
@@ -448,7 +466,7 @@ Task<Result<TestLockReply>> FileLocks::handle_test_lock(const Identity& identity
 
 void FileLocks::erase_locks(Transaction& transaction, InodeId inode_id) {
   if (!change_conditions_.contains(inode_id)) return;
-  const std::vector<HeldLock> old_locks = load_locks(transaction, inode_id);
+  const std::vector<HeldLock> old_locks = table_.load_all_locks(transaction, inode_id);
   std::vector<HeldLock> new_locks = old_locks;
   revoke_locks(transaction, inode_id, new_locks, [](const HeldLock&) { return true; });
   replace_locks(transaction, inode_id, old_locks, {});
@@ -458,9 +476,10 @@ void FileLocks::erase_locks(Transaction& transaction, InodeId inode_id) {
 void FileLocks::end_session(SessionId session_id) {
   if (const auto check = holder_checks_.extract(session_id)) check.mapped()->requested.notify_all();
   for (auto holder = holders_.lower_bound({session_id, InodeId{}});
-       holder != holders_.end() && holder->first == session_id; ++holder) {
-    change_conditions_.at(holder->second)->notify_all();
-    mark_queue_changed(holder->second, FileLock{});
+       holder != holders_.end() && holder->first.first == session_id; ++holder) {
+    const InodeId inode_id = holder->first.second;
+    change_conditions_.at(inode_id)->notify_all();
+    mark_queue_changed(inode_id, FileLock{});
   }
 }
 

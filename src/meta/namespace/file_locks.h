@@ -8,7 +8,7 @@
 #include <utility>
 #include <vector>
 
-#include "meta/namespace/lock_list.h"
+#include "meta/namespace/lock_table.h"
 #include "meta/shard.h"
 #include "protocol/namespace_messages.h"
 #include "runtime/synchronization.h"
@@ -51,6 +51,12 @@ class FileLocks {
   // If the reply has `is_unconfirmed`, the holders have been asked to confirm `check_sequence`.
   TestLockReply test_lock(Transaction& transaction, const TestLockRequest& request, uint64_t check_sequence);
   Result<SetLockReply> set_lock(RequestContext& context, const SetLockRequest& request);
+  bool is_live(const HeldLock& held) const;
+  // Returns the locks that decide about `request`: those of its owner, and all conflicting ones or a live one.
+  // It may also return others.
+  std::vector<HeldLock> load_locks(Transaction& transaction, InodeId inode_id, const HeldLock& request) const;
+  // The same with all conflicting locks.
+  std::vector<HeldLock> load_conflicting_locks(Transaction& transaction, InodeId inode_id, const HeldLock& request) const;
   // Returns `locks` without those of expired sessions.
   std::vector<HeldLock> filter_live_locks(std::vector<HeldLock> locks) const;
   // Moves the elements of `locks` for which `is_lost` holds to their holders' lost locks.
@@ -62,7 +68,7 @@ class FileLocks {
   void add_holder(RequestContext& context, const RequestHeader& header, const MountIdentity& mount);
   void limit_holder_count(Transaction& transaction);
   void replace_locks(Transaction& transaction, InodeId inode_id, const std::vector<HeldLock>& old_locks,
-                     std::vector<HeldLock> new_locks);
+                     const std::vector<HeldLock>& new_locks);
   Task<> wait_for_announced_closes(InodeId inode_id, HeldLock lock);
   // Returns null if the inode has no waiter.
   std::shared_ptr<LockQueue> find_queue(InodeId inode_id) const;
@@ -76,7 +82,8 @@ class FileLocks {
   void end_session(SessionId session_id);
 
   Shard& shard_;
-  absl::btree_set<std::pair<SessionId, InodeId>> holders_;
+  LockTable table_;
+  absl::btree_map<std::pair<SessionId, InodeId>, size_t> holders_;  // The number of locks, which is not zero.
   // When each announced close ends. Only for `holders_`.
   absl::btree_map<std::pair<InodeId, SessionId>, TimePoint> close_deadlines_;
   // For each inode that has locks. Requests share the condition, which outlives the entry.

@@ -20,7 +20,7 @@ void LockQueue::link_entry(const std::shared_ptr<Entry>& entry) {
   const GroupKey group_key = make_group_key(request.lock);
   entries_[{group_key, request.session_id, request.lock.owner_id}] = entry;
   deadlines_[{entry->deadline, entry->sequence}] = entry;
-  (entry->state == State::kOffered ? offers_ : waiting_groups_[group_key])[entry->sequence] = entry;
+  (entry->state == State::kOffered ? get_offers(request.lock.mode) : waiting_groups_[group_key])[entry->sequence] = entry;
 }
 
 void LockQueue::update_entry(const std::shared_ptr<Entry>& entry, State state, TimePoint deadline) {
@@ -29,7 +29,7 @@ void LockQueue::update_entry(const std::shared_ptr<Entry>& entry, State state, T
   entries_.erase({group_key, request.session_id, request.lock.owner_id});
   deadlines_.erase({entry->deadline, entry->sequence});
   if (entry->state == State::kOffered) {
-    offers_.erase(entry->sequence);
+    get_offers(request.lock.mode).erase(entry->sequence);
     mark_changed(request.lock);
   } else {
     const auto group = waiting_groups_.find(group_key);
@@ -83,7 +83,7 @@ void LockQueue::remove_expired_waiters() {
   }
 }
 
-void LockQueue::make_offers(std::vector<HeldLock> blockers) {
+void LockQueue::make_offers(absl::FunctionRef<std::optional<HeldLock>(const HeldLock&)> find_blocker) {
   const uint64_t begin_offset = std::exchange(changed_begin_offset_, UINT64_MAX);
   const uint64_t end_offset = std::exchange(changed_end_offset_, 0);
   EntriesBySequence candidates;
@@ -91,15 +91,13 @@ void LockQueue::make_offers(std::vector<HeldLock> blockers) {
     const FileLock& lock = group.begin()->second->request.lock;
     if (lock.begin_offset < end_offset && begin_offset < lock.end_offset) candidates.insert(*group.begin());
   }
-  for (const auto& [sequence, entry] : offers_) blockers.push_back(entry->request);
   while (!candidates.empty()) {
     const std::shared_ptr<Entry> entry = candidates.extract(candidates.begin()).mapped();
     const HeldLock& request = entry->request;
-    const auto blocker =
-        std::ranges::find_if(blockers, [&](const HeldLock& held) { return is_lock_conflict(held, request); });
-    if (blocker == blockers.end()) {
+    std::optional<HeldLock> blocker = find_blocker(request);
+    if (const auto offer = blocker ? nullptr : find_conflicting_offer(request)) blocker = offer->request;
+    if (!blocker) {
       update_entry(entry, State::kOffered, get_time() + kResponseTimeout);
-      blockers.push_back(request);
       const auto group = waiting_groups_.find(make_group_key(request.lock));
       if (group != waiting_groups_.end()) candidates.insert(*group->second.begin());
       continue;
@@ -113,8 +111,11 @@ void LockQueue::make_offers(std::vector<HeldLock> blockers) {
 }
 
 std::shared_ptr<LockQueue::Entry> LockQueue::find_conflicting_offer(const HeldLock& request) const {
-  for (const auto& [sequence, entry] : offers_) {
-    if (is_lock_conflict(entry->request, request)) return entry;
+  for (const EntriesBySequence* offers : {&exclusive_offers_, &shared_offers_}) {
+    for (const auto& [sequence, entry] : *offers) {
+      if (is_lock_conflict(entry->request, request)) return entry;
+    }
+    if (request.lock.mode != LockMode::kExclusive) break;
   }
   return nullptr;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <memory>
 #include <tuple>
@@ -40,9 +41,9 @@ class LockQueue {
 
   void remove_expired_waiters();
   bool has_changed_range() const { return changed_begin_offset_ < changed_end_offset_; }
-  // Examines the first waiter of each distinct kind, mode and range that overlaps a change. `blockers` are
-  // the file's live locks.
-  void make_offers(std::vector<HeldLock> blockers);
+  // Examines the first waiter of each distinct kind, mode and range that overlaps a change. `find_blocker`
+  // returns a live lock of the file that conflicts with a request.
+  void make_offers(absl::FunctionRef<std::optional<HeldLock>(const HeldLock&)> find_blocker);
   // Returns null if no other owner has an offer that conflicts with `request`.
   std::shared_ptr<Entry> find_conflicting_offer(const HeldLock& request) const;
 
@@ -58,12 +59,14 @@ class LockQueue {
   static GroupKey make_group_key(const FileLock& lock);
   // Returns the entry of the owner of `owner` for the kind, mode and range of `lock`, or null.
   std::shared_ptr<Entry> find_entry(const FileLock& lock, const HeldLock& owner) const;
+  EntriesBySequence& get_offers(LockMode mode) { return mode == LockMode::kShared ? shared_offers_ : exclusive_offers_; }
   void link_entry(const std::shared_ptr<Entry>& entry);
   void update_entry(const std::shared_ptr<Entry>& entry, State state, TimePoint deadline);
 
   absl::btree_map<EntryKey, std::shared_ptr<Entry>> entries_;
   absl::btree_map<GroupKey, EntriesBySequence> waiting_groups_;  // None is empty.
-  EntriesBySequence offers_;
+  EntriesBySequence shared_offers_;
+  EntriesBySequence exclusive_offers_;
   absl::btree_map<std::pair<TimePoint, uint64_t>, std::shared_ptr<Entry>> deadlines_;
   uint64_t next_sequence_ = 0;
   uint64_t changed_begin_offset_ = UINT64_MAX;
