@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "meta/jobs/step_runner.h"
 #include "meta/namespace/operations.h"
+#include "meta/prefetching_transaction.h"
 
 namespace ridge {
 namespace {
@@ -59,7 +60,8 @@ Task<Result<TreePageResult>> handle_measure_files(Shard& shard, const Identity& 
     inode_ids = inode_ids.subspan(turn_ids.size());
     co_await shard.wait_for_scan_turn();
     const auto measure = [&](RequestContext& context) {
-      return measure_inodes(shard, context.transaction, turn_ids);
+      PrefetchingTransaction transaction(context.transaction, {turn_ids.begin(), turn_ids.end()});
+      return measure_inodes(shard, transaction, turn_ids);
     };
     RIDGE_CO_ASSIGN(
         const TreePageResult result,

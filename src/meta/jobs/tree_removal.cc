@@ -6,6 +6,7 @@
 #include "meta/namespace/changes.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
+#include "meta/prefetching_transaction.h"
 
 namespace ridge {
 namespace {
@@ -70,7 +71,11 @@ class PageRemover {
       else
         remaining_files_[get_shard_id(file.entry.inode_id)].push_back(&file);
     }
-    const auto apply_removals = [&](RequestContext& context) {
+    const auto apply_removals = [&](RequestContext& step_context) {
+      std::vector<InodeId> inode_ids;
+      for (const auto& [file, changes] : removals) inode_ids.push_back(file->entry.inode_id);
+      PrefetchingTransaction transaction(step_context.transaction, std::move(inode_ids));
+      RequestContext context{transaction, step_context.caller, step_context.session_id, step_context.now};
       for (const auto& [file, changes] : removals) {
         if (check_changes(services, context, changes)) {
           apply_changes(services, context, changes);

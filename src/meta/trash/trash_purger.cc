@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "cluster/trash_space.h"
 #include "meta/namespace/operations.h"
+#include "meta/prefetching_transaction.h"
 #include "meta/records.h"
 
 namespace ridge {
@@ -57,11 +58,14 @@ Task<> TrashPurger::purge_expired_entries() {
       const std::vector<TrashRecord> records =
           TrashTable::list_expiring_entries(*transaction, end_time, kExpiryBatchSize, start);
       if (records.size() == kExpiryBatchSize) previous = records.back();
+      std::vector<InodeId> inode_ids;
+      for (const TrashRecord& record : records) inode_ids.push_back(record.id.inode_id);
+      PrefetchingTransaction purge(*transaction, std::move(inode_ids));
       for (const TrashRecord& record : records) {
         if (record.directory)
           directory_ids.push_back(record.id);
         else
-          table_.purge_entry(*transaction, record);
+          table_.purge_entry(purge, record);
       }
     }
     if (!directory_ids.empty()) co_await purge_empty_directories(std::move(directory_ids));
