@@ -168,7 +168,11 @@ Task<Result<PollTreeJobReply>> TreeJobCoordinator::poll_job(const Identity& iden
     if (request.should_cancel) cancel_run(context.transaction, *run);
     return EmptyReply();
   };
-  RIDGE_CO_TRY(co_await shard_.run_read<EmptyReply>(identity, {}, InodeId{}, record_poll));
+  ReplyBarrier barrier;
+  const auto recorded = co_await shard_.run_read<EmptyReply>(identity, {}, InodeId{}, record_poll, &barrier);
+  // Steps wait for the next challenge, and progress is true also if a deposed leader reports it.
+  if (barrier && (!recorded || request.should_cancel)) co_await *barrier;
+  RIDGE_CO_TRY(recorded);
   if (request.should_forget) co_return PollTreeJobReply();
   PollTreeJobReply reply = co_await run->wait_for_reply();
   if (!has_challenges) reply.challenge = 0;

@@ -115,12 +115,18 @@ Task<Result<VisitTreePageRequest::Reply>> TreeStepRunner::visit_page(const Ident
                                                                      VisitTreePageRequest request) {
   const TreeStepScope& scope = request.scope;
   RIDGE_CO_ASSIGN(const TreeOperation* operation, co_await prepare_step(scope));
-  Result<DirectoryPage> page = co_await handle_read_directory(services_, identity,
+  ReplyBarrier barrier;
+  Result<DirectoryPage> page = co_await read_directory(services_, identity,
                                                               {.header = {scope.credentials},
                                                                .directory_id = scope.directory_id,
                                                                .cursor = request.cursor,
-                                                               .entry_limit = kPageEntryCount});
+                                                               .entry_limit = kPageEntryCount}, &barrier);
+  // After the listing, so that the page has no entry from after the end of the job's requester. The shard
+  // confirms its leadership meanwhile.
+  const Status membership = page && operation->changes_tree ? co_await join_job(scope) : Status();
+  if (barrier) co_await *barrier;
   if (!page) co_return co_await explain_error(scope, page.error());
+  RIDGE_CO_TRY(membership);
   VisitTreePageRequest::Reply reply{.next_cursor = page->next_cursor};
   if (const Result<Inode*> directory = services_.shard.get_inodes().load_directory(
           *BackgroundTransaction(services_.shard.get_leadership()), scope.directory_id)) {
@@ -132,8 +138,6 @@ Task<Result<VisitTreePageRequest::Reply>> TreeStepRunner::visit_page(const Ident
     (entry.type == FileType::kDirectory ? reply.subdirectories : files)
         .push_back({std::move(entry.name), {entry.inode_id, entry.type}});
   }
-  // After the listing, so that the page has no entry from after the end of the job's requester.
-  if (operation->changes_tree) RIDGE_CO_TRY(co_await join_job(scope));
   Step step(*this, scope);
   const Status status = co_await operation->visit_files(step, files, reply.result);
   if (status) co_return reply;

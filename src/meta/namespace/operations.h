@@ -27,6 +27,9 @@ Task<Result<InodeReply>> handle_link(Namespace& services, const Identity& identi
 Task<Result<RemoveReply>> handle_rename(Namespace& services, const Identity& identity, RenameRequest request);
 Task<Result<DirectoryPage>> handle_read_directory(Namespace& services, const Identity& identity,
                                                   ReadDirectoryRequest request);
+// The same with the `barrier` of Shard::run_read().
+Task<Result<DirectoryPage>> read_directory(Namespace& services, const Identity& identity,
+                                           ReadDirectoryRequest request, ReplyBarrier* barrier);
 Task<Result<GetXattrReply>> handle_get_xattr(Namespace& services, const Identity& identity,
                                              GetXattrRequest request);
 Task<Result<ListXattrsReply>> handle_list_xattrs(Namespace& services, const Identity& identity,

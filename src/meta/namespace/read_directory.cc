@@ -69,10 +69,16 @@ Result<DirectoryPage> read_page(Namespace& services, RequestContext& context,
 
 Task<Result<DirectoryPage>> handle_read_directory(Namespace& services, const Identity& identity,
                                                   ReadDirectoryRequest request) {
+  return read_directory(services, identity, std::move(request), nullptr);
+}
+
+Task<Result<DirectoryPage>> read_directory(Namespace& services, const Identity& identity,
+                                           ReadDirectoryRequest request, ReplyBarrier* barrier) {
+  if (services.entry_repairer.is_scan_pending()) barrier = nullptr;  // A repair acts on the page.
   std::shared_ptr<void> wait_registration;
   Result<DirectoryPage> page = co_await services.shard.run_read<DirectoryPage>(
       identity, request.header, request.directory_id,
-      [&](RequestContext& context) { return read_page(services, context, request, wait_registration); });
+      [&](RequestContext& context) { return read_page(services, context, request, wait_registration); }, barrier);
   if (page && services.entry_repairer.is_scan_pending())
     RIDGE_CO_TRY(co_await services.entry_repairer.repair_page(request.directory_id, *page));
   co_return page;
