@@ -11,11 +11,7 @@ namespace ridge {
 namespace {
 
 // Of one job on one shard. They share log entries, which matters for small directories.
-constexpr uint64_t kMaxConcurrentStepCount = 32;
-// The steps of a thread take turns, so many full pages at once would all exceed their timeout beside a burst.
-// A page therefore counts as one step for each kEntriesPerStep entries of the shard's last page.
-constexpr uint64_t kEntriesPerStep = 32;
-constexpr uint64_t kMaxPageWeight = kMaxConcurrentStepCount / 2;
+constexpr uint64_t kMaxConcurrentStepCount = 128;
 // A step with a path up to this size does not wait for JobWalkBudget::long_path_bytes.
 constexpr uint64_t kMaxShortPathBytes = RIDGE_STEP_SIZE(16) * 256;
 constexpr Duration kStepRetryDelay = 250ms;
@@ -32,13 +28,7 @@ struct JobDirectory {
 
 struct ShardWindow {
   Semaphore step_permits{kMaxConcurrentStepCount};
-  uint64_t page_weight = kMaxPageWeight;
 };
-
-uint64_t get_page_weight(const VisitTreePageRequest::Reply& page) {
-  const uint64_t entry_count = page.result.success_count + page.subdirectories.size();
-  return std::clamp<uint64_t>(entry_count / kEntriesPerStep, 1, kMaxPageWeight);
-}
 
 bool is_missing(const Status& status) {
   return status.has_error_code(ErrorCode::kNotFound) || status.has_error_code(ErrorCode::kStaleHandle) ||
@@ -84,10 +74,8 @@ class JobWalker {
   Task<Result<typename Request::Reply>> call_shard(ShardId shard_id, const JobDirectory& directory,
                                                    const Request& step) {
     Semaphore::Permit permit;
-    if (operation_.changes_tree && directory.path_bytes > kMaxShortPathBytes) {
-      permit = co_await budget_.long_path_bytes.acquire(
-          std::min(directory.path_bytes, JobWalkBudget::kMaxLongPathBytes));
-    }
+    if (operation_.changes_tree && directory.path_bytes > kMaxShortPathBytes)
+      permit = co_await budget_.long_path_bytes.acquire(directory.path_bytes);
     if (job_.is_cancelled) co_return record_cancellation();
     Request request = step;
     request.scope = make_scope(directory);
@@ -98,16 +86,11 @@ class JobWalker {
   template <typename Request>
   Task<Result<typename Request::Reply>> send_step(const JobDirectory& directory, DirectoryCursor position,
                                                   Request request) {
-    constexpr bool kIsPage = std::same_as<Request, VisitTreePageRequest>;
     for (bool was_route_reset = false;;) {
       const ShardId shard_id = services_.router.get_shard(directory.id, position);
-      ShardWindow& window = windows_[shard_id];
-      const Semaphore::Permit permit = co_await window.step_permits.acquire(kIsPage ? window.page_weight : 1);
+      const Semaphore::Permit permit = co_await windows_[shard_id].step_permits.acquire();
       auto reply = co_await call_shard(shard_id, directory, request);
       run_.stall_cause.reset();
-      if constexpr (kIsPage) {
-        if (reply) window.page_weight = get_page_weight(*reply);
-      }
       if (reply) co_return reply;
       if (reply.has_error_code(ErrorCode::kWouldBlock)) continue;  // The step has waited for the requester.
       if (services_.router.update_route(directory.id, reply.error(), was_route_reset)) continue;

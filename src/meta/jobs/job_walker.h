@@ -7,12 +7,10 @@ namespace ridge {
 
 // What the walks that share it may have in progress together.
 struct JobWalkBudget {
-  static constexpr uint64_t kMaxLongPathBytes = 2 * kMiB;
-
   explicit JobWalkBudget(uint64_t max_task_count) : task_permits(max_task_count) {}
 
   Semaphore task_permits;
-  Semaphore long_path_bytes{kMaxLongPathBytes};  // A step holds several copies of its path.
+  Semaphore long_path_bytes{2 * kMiB};  // A step holds several copies of its path.
 };
 
 // Sends the steps of `run` to the shards, and returns once all have replied. It handles only directories, and

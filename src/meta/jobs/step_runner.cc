@@ -10,7 +10,15 @@ namespace ridge {
 namespace {
 
 constexpr uint32_t kPageEntryCount = RIDGE_STEP_SIZE(512);
+// Of one job on one shard.
+constexpr uint64_t kMaxEntryCountInProgress = 2 * kPageEntryCount;
+// A step that has waited this long for them replies without progress, so that it does not time out.
+constexpr Duration kMaxEntryPermitWait = 10s;
 constexpr size_t kMaxMembershipCount = 65536;
+
+Task<Semaphore::Permit> acquire_permits(Semaphore& semaphore, uint64_t count) {
+  co_return co_await semaphore.acquire(count);
+}
 
 // Looks up each directory of `credentials.assumed_path`. Returns kStalePath if one has lost its name.
 Task<Status> look_up_path(Namespace& services, const Credentials& credentials) {
@@ -82,6 +90,20 @@ Status TreeStepRunner::check_membership(uint64_t job_id) const {
   return make_error(ErrorCode::kBusy, "shard {} has left tree job {}", services_.shard.get_id(), job_id);
 }
 
+std::shared_ptr<Semaphore> TreeStepRunner::get_entry_permits(uint64_t job_id) {
+  if (std::shared_ptr<Semaphore> permits = entry_permits_[job_id].lock()) return permits;
+  absl::erase_if(entry_permits_, [](const auto& entry) { return entry.second.expired(); });
+  const auto permits = std::make_shared<Semaphore>(kMaxEntryCountInProgress);
+  entry_permits_[job_id] = permits;
+  return permits;
+}
+
+uint64_t TreeStepRunner::estimate_page_size(InodeId directory_id) {
+  const Result<Inode*> directory = services_.shard.get_inodes().load_directory(
+      *BackgroundTransaction(services_.shard.get_leadership()), directory_id);
+  return directory ? std::min<uint64_t>((*directory)->directory->entry_count, kPageEntryCount) : 0;
+}
+
 Task<Status> TreeStepRunner::join_job(const TreeStepScope& scope) {
   if (RIDGE_IS_BUG_PLANTED("tree-step-outlives-job") && check_membership(scope.job_id)) co_return {};
   if (memberships_.size() >= kMaxMembershipCount) memberships_.clear();
@@ -114,6 +136,13 @@ Task<Error> TreeStepRunner::explain_error(const TreeStepScope& scope, Error erro
 Task<Result<VisitTreePageRequest::Reply>> TreeStepRunner::visit_page(const Identity& identity,
                                                                      VisitTreePageRequest request) {
   const TreeStepScope& scope = request.scope;
+  const std::shared_ptr<Semaphore> entry_permits = get_entry_permits(scope.job_id);
+  const std::optional<Semaphore::Permit> permit = co_await with_timeout(
+      kMaxEntryPermitWait, acquire_permits(*entry_permits, estimate_page_size(scope.directory_id)));
+  if (!permit) {
+    RIDGE_RECORD_BRANCH("page of a tree job deferred");
+    co_return VisitTreePageRequest::Reply{.next_cursor = request.cursor};
+  }
   RIDGE_CO_ASSIGN(const TreeOperation* operation, co_await prepare_step(scope));
   ReplyBarrier barrier;
   Result<DirectoryPage> page = co_await read_directory(services_, identity,

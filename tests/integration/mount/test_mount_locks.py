@@ -4,6 +4,7 @@ import contextlib
 import errno
 import fcntl
 import os
+import resource
 import signal
 import struct
 import time
@@ -258,3 +259,16 @@ def test_size_from_before_a_flock_is_current(directories):
         os.write(holder, b"header")
         fcntl.flock(holder, fcntl.LOCK_UN)
         check_outcome(try_lock(caller, "flock") and os.fstat(caller).st_size != size, False)
+
+
+@pytest.mark.slow
+def test_file_takes_thousands_of_shared_locks(directories: Directories) -> None:
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    with open_descriptor(directories[1] / "file", OPEN_FLAGS) as writer:
+        with contextlib.ExitStack() as stack:
+            for _ in range(4097):
+                fcntl.flock(stack.enter_context(open(directories[0] / "file", "rb")), fcntl.LOCK_SH)
+            with expect_error(errno.EWOULDBLOCK):
+                fcntl.flock(writer, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.flock(writer, fcntl.LOCK_EX)
