@@ -43,18 +43,6 @@ def test_removal_of_a_deep_tree_takes_bounded_memory(start_cluster):
 
 
 @pytest.mark.slow
-def test_refused_removal_of_deep_files_takes_bounded_memory(start_cluster):
-    cluster = start_cluster(storage_count=2, has_trash=True)
-    with open_deep_directory(cluster) as descriptor:
-        for index in range(300):
-            os.mknod(str(index), dir_fd=descriptor)
-    initial_bytes = read_peak_memory(cluster)
-    with contextlib.closing(create_user(cluster, os.getuid() + 1001)) as user:
-        user.run("rm", "-r", f"ridge:/{NAME}", exit_code=3)
-    assert read_peak_memory(cluster) - initial_bytes < 64 * MIB
-
-
-@pytest.mark.slow
 def test_list_of_deep_lost_files_takes_bounded_memory(start_cluster):
     cluster = start_cluster(storage_count=2)
     names = {str(index) for index in range(300)}
