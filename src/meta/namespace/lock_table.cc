@@ -47,7 +47,7 @@ void LockTable::append_separate_locks(std::vector<HeldLock>& locks, InodeId inod
   const auto& owners = records->second.locks_by_owner;
   if (const auto own = owners.find(get_owner(request)); own != owners.end())
     std::ranges::copy(own->second, std::back_inserter(locks));
-  if (request.lock.mode != LockMode::kExclusive || RIDGE_IS_BUG_PLANTED("lock-ignores-separate-records")) return;
+  if (request.lock.mode != LockMode::kExclusive) return;
   for (auto owner = owners.lower_bound({request.lock.kind, SessionId{}, 0});
        owner != owners.end() && std::get<LockKind>(owner->first) == request.lock.kind; ++owner) {
     if (!find_lock_conflict(owner->second, request)) continue;
