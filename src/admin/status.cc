@@ -7,8 +7,8 @@
 #include <numeric>
 
 #include "admin/cluster_admin.h"
-#include "base/saturation.h"
 #include "admin/cluster_view.h"
+#include "base/saturation.h"
 #include "protocol/failed_save_messages.h"
 
 namespace ridge {
@@ -32,7 +32,8 @@ void add_shard_status(ShardStatus& total, const ShardStatus& shard) {
                      add_saturating(shard.counts.unprotected_bytes, shard.outage_counts.unprotected_bytes));
   total.counts.degraded_file_count += shard.outage_counts.degraded_file_count;
   total.counts.unprotected_file_count += shard.outage_counts.unprotected_file_count;
-  total.outage_counts.unprotected_bytes = add_saturating(total.outage_counts.unprotected_bytes, shard.outage_counts.unprotected_bytes);
+  total.outage_counts.unprotected_bytes =
+      add_saturating(total.outage_counts.unprotected_bytes, shard.outage_counts.unprotected_bytes);
   total.outage_counts.degraded_file_count += shard.outage_counts.degraded_file_count;
   total.outage_counts.unprotected_file_count += shard.outage_counts.unprotected_file_count;
   total.outage_counts.unavailable_file_count += shard.outage_counts.unavailable_file_count;

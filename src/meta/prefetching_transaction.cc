@@ -34,7 +34,8 @@ PrefetchingTransaction::PrefetchingTransaction(Transaction& transaction, std::ve
                      [&](std::string_view key, std::string_view value) {
                        std::string_view suffix = key.substr(sizeof(KeyPrefix));
                        const auto inode_id = take_key_component<InodeId>(suffix);
-                       if (std::ranges::binary_search(ids, inode_id)) values_.emplace(std::string(key), value);
+                       if (std::ranges::binary_search(ids, inode_id))
+                         values_.emplace(std::string(key), value);
                        return inode_id < ids.back();
                      });
   }

@@ -26,8 +26,7 @@ void store_record(Transaction& transaction, const TreeJobRecord& record) {
 
 }  // namespace
 
-TreeJobCoordinator::TreeJobCoordinator(Namespace& services)
-    : services_(services), budget_(kMaxTaskCount) {
+TreeJobCoordinator::TreeJobCoordinator(Namespace& services) : services_(services), budget_(kMaxTaskCount) {
   scan_prefix(*BackgroundTransaction(shard_.get_leadership()),
               make_key(KeyPrefix::kExtended, ExtendedKey::kTreeJob),
               [this](std::string_view /*key*/, std::string_view value) {

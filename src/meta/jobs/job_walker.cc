@@ -154,7 +154,7 @@ class JobWalker {
 
   Task<> visit_directory(const JobDirectory& parent, NamedEntry named) {
     JobDirectory directory{&parent, named.entry.inode_id, named.name, parent.depth + 1,
- parent.path_bytes + sizeof(PathStep) + named.name.size()};
+                           parent.path_bytes + sizeof(PathStep) + named.name.size()};
     Status& status = directory.listing_status;
     if (parent.depth > kMaxTreeJobDepth) {
       status = make_error(ErrorCode::kTooLarge, "it is over {} levels deep; move it nearer to the top",

@@ -146,10 +146,11 @@ Task<Result<VisitTreePageRequest::Reply>> TreeStepRunner::visit_page(const Ident
   RIDGE_CO_ASSIGN(const TreeOperation* operation, co_await prepare_step(scope));
   ReplyBarrier barrier;
   Result<DirectoryPage> page = co_await read_directory(services_, identity,
-                                                              {.header = {scope.credentials},
-                                                               .directory_id = scope.directory_id,
-                                                               .cursor = request.cursor,
-                                                               .entry_limit = kPageEntryCount}, &barrier);
+                                                       {.header = {scope.credentials},
+                                                        .directory_id = scope.directory_id,
+                                                        .cursor = request.cursor,
+                                                        .entry_limit = kPageEntryCount},
+                                                       &barrier);
   // After the listing, so that the page has no entry from after the end of the job's requester. The shard
   // confirms its leadership meanwhile.
   const Status membership = page && operation->changes_tree ? co_await join_job(scope) : Status();

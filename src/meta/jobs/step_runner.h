@@ -37,8 +37,8 @@ class TreeStepRunner {
   Namespace& services_;
   // By job id. The flag is set once the coordinator has registered this shard.
   absl::flat_hash_map<uint64_t, std::shared_ptr<bool>> memberships_;
-  // By job id: for the entries of its pages in progress. Steps take turns, so many full pages at once would all
-  // exceed their timeout beside a burst.
+  // By job id: for the entries of its pages in progress. Steps take turns, so many full pages at once would
+  // all exceed their timeout beside a burst.
   absl::flat_hash_map<uint64_t, std::weak_ptr<Semaphore>> entry_permits_;
 };
 

@@ -10,7 +10,7 @@
 namespace ridge {
 
 // The number of entries that an operation handles in one turn.
-inline constexpr size_t kTreeTurnEntryCount = 16;
+inline constexpr size_t kTreeTurnEntryCount = 64;
 
 // An operation's access to the shard, in one directory. Each change takes effect only while the directory is
 // still in the job's tree, and the job has not ended.

@@ -11,6 +11,9 @@
 namespace ridge {
 namespace {
 
+// Files whose inodes are on another shard are planned one by one, and stay locked during a round trip.
+constexpr size_t kMaxBatchFileCount = 16;
+
 Task<Status> plan_entry_removal(TreeStep& step, const NamedEntry& named, Plan& plan) {
   const RemoveRequest request{{}, step.get_scope().directory_id, named.name, named.entry.is_directory()};
   const Status status = co_await plan_remove(step.get_services(), plan, request);
@@ -33,7 +36,7 @@ class PageRemover {
     TaskGroup removals;
     for (const auto& [shard_id, shard_files] : remaining_files_) {
       for (FileList group = shard_files; !group.empty() && status_;) {
-        const FileList batch = group.first(std::min(group.size(), kTreeTurnEntryCount));
+        const FileList batch = group.first(std::min(group.size(), kMaxBatchFileCount));
         group = group.subspan(batch.size());
         co_await step_.wait_for_turn();
         removals.spawn(remove_batch(batch));

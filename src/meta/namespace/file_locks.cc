@@ -72,14 +72,15 @@ std::vector<HeldLock> FileLocks::load_locks(Transaction& transaction, InodeId in
 }
 
 std::vector<HeldLock> FileLocks::load_conflicting_locks(Transaction& transaction, InodeId inode_id,
-                                            const HeldLock& request) const {
+                                                        const HeldLock& request) const {
   std::vector<HeldLock> locks = LockTable::load_main_locks(transaction, inode_id);
   table_.append_separate_locks(locks, inode_id, request, [](const HeldLock&) { return false; });
   return locks;
 }
 
 void FileLocks::replace_locks(Transaction& transaction, InodeId inode_id,
-                              const std::vector<HeldLock>& old_locks, const std::vector<HeldLock>& new_locks) {
+                              const std::vector<HeldLock>& old_locks,
+                              const std::vector<HeldLock>& new_locks) {
   if (new_locks == old_locks) return;
   for (const HeldLock& held : new_locks) ++holders_[{held.session_id, inode_id}];
   for (const HeldLock& held : old_locks) {
@@ -186,7 +187,8 @@ Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockR
   // A release can also add a lock, by splitting one.
   const bool are_separate_locks_full =
       table_.count_separate_locks(request.inode_id) >= LockTable::kMaxSeparateLockCount;
-  const size_t max_lock_count = are_separate_locks_full ? LockTable::kMaxSeparateLockCount : kMaxFileLockCount;
+  const size_t max_lock_count =
+      are_separate_locks_full ? LockTable::kMaxSeparateLockCount : kMaxFileLockCount;
   const std::vector<HeldLock> old_locks = are_separate_locks_full
                                               ? table_.load_all_locks(transaction, request.inode_id)
                                               : load_locks(transaction, request.inode_id, change);
@@ -298,10 +300,14 @@ void FileLocks::update_queue(InodeId inode_id, LockQueue& queue) {
   queue.remove_expired_waiters();
   if (!queue.has_changed_range()) return;
   const BackgroundTransaction transaction(shard_.get_leadership());
-  const std::vector<HeldLock> main_locks = filter_live_locks(LockTable::load_main_locks(*transaction, inode_id));
+  const std::vector<HeldLock> main_locks =
+      filter_live_locks(LockTable::load_main_locks(*transaction, inode_id));
   queue.make_offers([&](const HeldLock& request) -> std::optional<HeldLock> {
-    const auto is_blocker = [&](const HeldLock& held) { return is_lock_conflict(held, request) && is_live(held); };
-    if (const auto held = std::ranges::find_if(main_locks, is_blocker); held != main_locks.end()) return *held;
+    const auto is_blocker = [&](const HeldLock& held) {
+      return is_lock_conflict(held, request) && is_live(held);
+    };
+    if (const auto held = std::ranges::find_if(main_locks, is_blocker); held != main_locks.end())
+      return *held;
     std::vector<HeldLock> locks;
     table_.append_separate_locks(locks, inode_id, request, std::bind_front(&FileLocks::is_live, this));
     const auto held = std::ranges::find_if(locks, is_blocker);
@@ -416,7 +422,8 @@ TestLockReply FileLocks::test_lock(Transaction& transaction, const TestLockReque
   TestLockReply reply;
   std::vector<SessionId> unconfirmed_ids;
   const HeldLock tested{request.header.session_id, request.lock};
-  for (const HeldLock& held : filter_live_locks(load_conflicting_locks(transaction, request.inode_id, tested))) {
+  for (const HeldLock& held :
+       filter_live_locks(load_conflicting_locks(transaction, request.inode_id, tested))) {
     if (!is_lock_conflict(held, tested)) continue;
     if (held.lock.mode == LockMode::kExclusive || held.session_id == request.header.session_id ||
         get_holder_check(held.session_id)->confirmed_sequence >= check_sequence ||
@@ -452,7 +459,8 @@ Task<Result<TestLockReply>> FileLocks::handle_test_lock(const Identity& identity
     const TestLockReply reply = test_lock(context.transaction, request, check_sequence);
     if (reply.conflict) return reply;
     // SQLite recovers a database after this answer.
-    const std::vector<HeldLock> old_locks = load_locks(context.transaction, request.inode_id, {context.session_id, request.lock});
+    const std::vector<HeldLock> old_locks =
+        load_locks(context.transaction, request.inode_id, {context.session_id, request.lock});
     std::vector<HeldLock> new_locks = old_locks;
     revoke_locks(context.transaction, request.inode_id, new_locks, [&](const HeldLock& held) {
       return is_lock_conflict(held, {context.session_id, request.lock});

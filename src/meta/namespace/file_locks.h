@@ -52,11 +52,12 @@ class FileLocks {
   TestLockReply test_lock(Transaction& transaction, const TestLockRequest& request, uint64_t check_sequence);
   Result<SetLockReply> set_lock(RequestContext& context, const SetLockRequest& request);
   bool is_live(const HeldLock& held) const;
-  // Returns the locks that decide about `request`: those of its owner, and all conflicting ones or a live one.
-  // It may also return others.
+  // Returns the locks that decide about `request`: those of its owner, and all conflicting ones or a live
+  // one. It may also return others.
   std::vector<HeldLock> load_locks(Transaction& transaction, InodeId inode_id, const HeldLock& request) const;
   // The same with all conflicting locks.
-  std::vector<HeldLock> load_conflicting_locks(Transaction& transaction, InodeId inode_id, const HeldLock& request) const;
+  std::vector<HeldLock> load_conflicting_locks(Transaction& transaction, InodeId inode_id,
+                                               const HeldLock& request) const;
   // Returns `locks` without those of expired sessions.
   std::vector<HeldLock> filter_live_locks(std::vector<HeldLock> locks) const;
   // Moves the elements of `locks` for which `is_lost` holds to their holders' lost locks.

@@ -20,7 +20,8 @@ void LockQueue::link_entry(const std::shared_ptr<Entry>& entry) {
   const GroupKey group_key = make_group_key(request.lock);
   entries_[{group_key, request.session_id, request.lock.owner_id}] = entry;
   deadlines_[{entry->deadline, entry->sequence}] = entry;
-  (entry->state == State::kOffered ? get_offers(request.lock.mode) : waiting_groups_[group_key])[entry->sequence] = entry;
+  (entry->state == State::kOffered ? get_offers(request.lock.mode)
+                                   : waiting_groups_[group_key])[entry->sequence] = entry;
 }
 
 void LockQueue::update_entry(const std::shared_ptr<Entry>& entry, State state, TimePoint deadline) {

@@ -59,7 +59,9 @@ class LockQueue {
   static GroupKey make_group_key(const FileLock& lock);
   // Returns the entry of the owner of `owner` for the kind, mode and range of `lock`, or null.
   std::shared_ptr<Entry> find_entry(const FileLock& lock, const HeldLock& owner) const;
-  EntriesBySequence& get_offers(LockMode mode) { return mode == LockMode::kShared ? shared_offers_ : exclusive_offers_; }
+  EntriesBySequence& get_offers(LockMode mode) {
+    return mode == LockMode::kShared ? shared_offers_ : exclusive_offers_;
+  }
   void link_entry(const std::shared_ptr<Entry>& entry);
   void update_entry(const std::shared_ptr<Entry>& entry, State state, TimePoint deadline);
 

@@ -31,15 +31,15 @@ class LockTable {
   // Returns the file's own record. Each change writes its key, so this also makes `transaction` depend on the
   // separate records.
   static std::vector<HeldLock> load_main_locks(Transaction& transaction, InodeId inode_id);
-  // Appends the separate records of the owner of `request`, and of the owners that conflict with it. These end
-  // with the first whose last lock satisfies `is_last`.
+  // Appends the separate records of the owner of `request`, and of the owners that conflict with it. These
+  // end with the first whose last lock satisfies `is_last`.
   void append_separate_locks(std::vector<HeldLock>& locks, InodeId inode_id, const HeldLock& request,
                              LockPredicate is_last) const;
   std::vector<HeldLock> load_all_locks(Transaction& transaction, InodeId inode_id) const;
   size_t count_separate_locks(InodeId inode_id) const;
 
-  // `old_locks` are the main record and any whole separate records. Returns true if the file still has a lock.
-  // `may_separate` requires format version 6.
+  // `old_locks` are the main record and any whole separate records. Returns true if the file still has a
+  // lock. `may_separate` requires format version 6.
   bool replace_locks(Transaction& transaction, InodeId inode_id, const std::vector<HeldLock>& old_locks,
                      const std::vector<HeldLock>& new_locks, bool may_separate);
 

@@ -78,7 +78,8 @@ Task<Result<DirectoryPage>> read_directory(Namespace& services, const Identity& 
   std::shared_ptr<void> wait_registration;
   Result<DirectoryPage> page = co_await services.shard.run_read<DirectoryPage>(
       identity, request.header, request.directory_id,
-      [&](RequestContext& context) { return read_page(services, context, request, wait_registration); }, barrier);
+      [&](RequestContext& context) { return read_page(services, context, request, wait_registration); },
+      barrier);
   if (page && services.entry_repairer.is_scan_pending())
     RIDGE_CO_TRY(co_await services.entry_repairer.repair_page(request.directory_id, *page));
   co_return page;

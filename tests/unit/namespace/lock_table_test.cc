@@ -59,12 +59,15 @@ SIMULATION_TEST_F(SharedLocks, SeparateRecordsBlockAnUpgradeUntilTheirSessionEnd
   const InodeId file_id = co_await create_file(kRootInode, "file");
   std::unique_ptr<TestClient> reader = co_await connect_client();
   for (uint64_t id = 0; id < 50; ++id)
-    CO_ASSERT_OK(co_await reader->names.set_lock(kRoot, file_id, {.mode = LockMode::kShared, .owner_id = id}));
+    CO_ASSERT_OK(
+        co_await reader->names.set_lock(kRoot, file_id, {.mode = LockMode::kShared, .owner_id = id}));
   CO_ASSERT_OK(co_await names->set_lock(kRoot, file_id, {.mode = LockMode::kShared}));
   co_await fail_over(get_shard_id(file_id));
-  EXPECT_ERROR(co_await names->set_lock(kRoot, file_id, {.mode = LockMode::kExclusive}), ErrorCode::kWouldBlock);
+  EXPECT_ERROR(co_await names->set_lock(kRoot, file_id, {.mode = LockMode::kExclusive}),
+               ErrorCode::kWouldBlock);
   EXPECT_OK(co_await names->set_lock(kRoot, file_id, make_flock(LockMode::kExclusive, 1)));
-  CO_ASSERT_ASSIGN(const auto conflict, co_await names->test_lock(kRoot, file_id, {.mode = LockMode::kExclusive}));
+  CO_ASSERT_ASSIGN(const auto conflict,
+                   co_await names->test_lock(kRoot, file_id, {.mode = LockMode::kExclusive}));
   EXPECT_TRUE(conflict);
   bool is_acquired = false;
   TaskGroup waiters;
@@ -74,7 +77,8 @@ SIMULATION_TEST_F(SharedLocks, SeparateRecordsBlockAnUpgradeUntilTheirSessionEnd
   reader.reset();
   EXPECT_TRUE(co_await wait_until([&] { return is_acquired; }, 3 * ShardOptions().session_timeout));
   reader = co_await connect_client();
-  EXPECT_ERROR(co_await reader->names.set_lock(kRoot, file_id, {.mode = LockMode::kShared}), ErrorCode::kWouldBlock);
+  EXPECT_ERROR(co_await reader->names.set_lock(kRoot, file_id, {.mode = LockMode::kShared}),
+               ErrorCode::kWouldBlock);
 }
 
 }  // namespace
