@@ -66,14 +66,14 @@ bool FileLocks::is_live(const HeldLock& held) const {
 
 std::vector<HeldLock> FileLocks::load_locks(Transaction& transaction, InodeId inode_id,
                                             const HeldLock& request) const {
-  std::vector<HeldLock> locks = LockTable::load_main_locks(transaction, inode_id);
+  std::vector<HeldLock> locks = FileLockTable::load_main_locks(transaction, inode_id);
   table_.append_separate_locks(locks, inode_id, request, std::bind_front(&FileLocks::is_live, this));
   return locks;
 }
 
 std::vector<HeldLock> FileLocks::load_conflicting_locks(Transaction& transaction, InodeId inode_id,
                                                         const HeldLock& request) const {
-  std::vector<HeldLock> locks = LockTable::load_main_locks(transaction, inode_id);
+  std::vector<HeldLock> locks = FileLockTable::load_main_locks(transaction, inode_id);
   table_.append_separate_locks(locks, inode_id, request, [](const HeldLock&) { return false; });
   return locks;
 }
@@ -186,9 +186,9 @@ Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockR
   HeldLock change{context.session_id, request.lock};
   // A release can also add a lock, by splitting one.
   const bool are_separate_locks_full =
-      table_.count_separate_locks(request.inode_id) >= LockTable::kMaxSeparateLockCount;
+      table_.count_separate_locks(request.inode_id) >= FileLockTable::kMaxSeparateLockCount;
   const size_t max_lock_count =
-      are_separate_locks_full ? LockTable::kMaxSeparateLockCount : kMaxFileLockCount;
+      are_separate_locks_full ? FileLockTable::kMaxSeparateLockCount : kMaxFileLockCount;
   const std::vector<HeldLock> old_locks = are_separate_locks_full
                                               ? table_.load_all_locks(transaction, request.inode_id)
                                               : load_locks(transaction, request.inode_id, change);
@@ -301,7 +301,7 @@ void FileLocks::update_queue(InodeId inode_id, LockQueue& queue) {
   if (!queue.has_changed_range()) return;
   const BackgroundTransaction transaction(shard_.get_leadership());
   const std::vector<HeldLock> main_locks =
-      filter_live_locks(LockTable::load_main_locks(*transaction, inode_id));
+      filter_live_locks(FileLockTable::load_main_locks(*transaction, inode_id));
   queue.make_offers([&](const HeldLock& request) -> std::optional<HeldLock> {
     const auto is_blocker = [&](const HeldLock& held) {
       return is_lock_conflict(held, request) && is_live(held);

@@ -8,7 +8,7 @@
 #include <utility>
 #include <vector>
 
-#include "meta/namespace/lock_table.h"
+#include "meta/namespace/file_lock_table.h"
 #include "meta/shard.h"
 #include "protocol/namespace_messages.h"
 #include "runtime/synchronization.h"
@@ -83,7 +83,7 @@ class FileLocks {
   void end_session(SessionId session_id);
 
   Shard& shard_;
-  LockTable table_;
+  FileLockTable table_;
   absl::btree_map<std::pair<SessionId, InodeId>, size_t> holders_;  // The number of locks, which is not zero.
   // When each announced close ends. Only for `holders_`.
   absl::btree_map<std::pair<InodeId, SessionId>, TimePoint> close_deadlines_;

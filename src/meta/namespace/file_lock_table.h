@@ -18,7 +18,7 @@ struct LockRecord {
 
 // The stored locks of one shard. A file has them in one record. If they are many, each owner with only shared
 // locks has a separate record, which is also in memory, so that its requests do not read or write the others.
-class LockTable {
+class FileLockTable {
  public:
   using LockPredicate = absl::FunctionRef<bool(const HeldLock&)>;
 

@@ -1,4 +1,4 @@
-#include "meta/namespace/lock_table.h"
+#include "meta/namespace/file_lock_table.h"
 
 #include "support/memory_leadership.h"
 #include "unit/namespace/fixture.h"
@@ -11,9 +11,9 @@ constexpr InodeId kFileId{1000};
 FileLock make_flock(LockMode mode, uint64_t owner_id) { return {LockKind::kFlock, mode, owner_id}; }
 
 // Returns the number of locks that it has read.
-size_t set_flock(LockTable& table, Transaction& store, LockMode mode, uint64_t owner_id, bool may_separate) {
+size_t set_flock(FileLockTable& table, Transaction& store, LockMode mode, uint64_t owner_id, bool may_separate) {
   const HeldLock request{SessionId{1 + owner_id / 16}, make_flock(mode, owner_id)};
-  std::vector<HeldLock> old_locks = LockTable::load_main_locks(store, kFileId);
+  std::vector<HeldLock> old_locks = FileLockTable::load_main_locks(store, kFileId);
   table.append_separate_locks(old_locks, kFileId, request, [](const HeldLock&) { return true; });
   std::vector<HeldLock> new_locks = old_locks;
   if (!find_lock_conflict(old_locks, request)) apply_lock(new_locks, request);
@@ -21,13 +21,13 @@ size_t set_flock(LockTable& table, Transaction& store, LockMode mode, uint64_t o
   return old_locks.size();
 }
 
-TEST(LockTable, RequestReadsFewOfManySharedLocks) {
+TEST(FileLockTable, RequestReadsFewOfManySharedLocks) {
   constexpr uint64_t kOwnerCount = 32000;
   MemoryLeadership store;
-  LockTable table;
+  FileLockTable table;
   for (uint64_t id = 0; id < kOwnerCount; ++id)
     ASSERT_LE(set_flock(table, store, LockMode::kShared, id, true), 16);
-  LockTable recovered_table;
+  FileLockTable recovered_table;
   size_t recovered_count = 0;
   recovered_table.recover_locks(store, [&](InodeId, const HeldLock&) { ++recovered_count; });
   EXPECT_EQ(recovered_count, kOwnerCount);
@@ -37,9 +37,9 @@ TEST(LockTable, RequestReadsFewOfManySharedLocks) {
   EXPECT_TRUE(store.values.empty());
 }
 
-TEST(LockTable, FormatVersion5HasOneRecord) {
+TEST(FileLockTable, FormatVersion5HasOneRecord) {
   MemoryLeadership store;
-  LockTable table;
+  FileLockTable table;
   for (uint64_t id = 0; id < 100; ++id) set_flock(table, store, LockMode::kShared, id, false);
   EXPECT_EQ(store.values.size(), 1);
   set_flock(table, store, LockMode::kShared, 100, true);

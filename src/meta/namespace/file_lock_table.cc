@@ -1,4 +1,4 @@
-#include "meta/namespace/lock_table.h"
+#include "meta/namespace/file_lock_table.h"
 
 #include <absl/container/flat_hash_set.h>
 
@@ -22,7 +22,7 @@ void store_locks(Transaction& transaction, std::string key, std::vector<HeldLock
 
 }  // namespace
 
-void LockTable::recover_locks(Transaction& transaction,
+void FileLockTable::recover_locks(Transaction& transaction,
                               absl::FunctionRef<void(InodeId, const HeldLock&)> visitor) {
   scan_prefix(transaction, make_key(KeyPrefix::kFileLock), [&](std::string_view key, std::string_view value) {
     const auto inode_id = take_key_component<InodeId>(key);
@@ -36,11 +36,11 @@ void LockTable::recover_locks(Transaction& transaction,
   });
 }
 
-std::vector<HeldLock> LockTable::load_main_locks(Transaction& transaction, InodeId inode_id) {
+std::vector<HeldLock> FileLockTable::load_main_locks(Transaction& transaction, InodeId inode_id) {
   return load_record<LockRecord>(transaction, make_lock_key(inode_id)).value_or(LockRecord{}).locks;
 }
 
-void LockTable::append_separate_locks(std::vector<HeldLock>& locks, InodeId inode_id, const HeldLock& request,
+void FileLockTable::append_separate_locks(std::vector<HeldLock>& locks, InodeId inode_id, const HeldLock& request,
                                       LockPredicate is_last) const {
   const auto records = separate_records_.find(inode_id);
   if (records == separate_records_.end()) return;
@@ -56,7 +56,7 @@ void LockTable::append_separate_locks(std::vector<HeldLock>& locks, InodeId inod
   }
 }
 
-std::vector<HeldLock> LockTable::load_all_locks(Transaction& transaction, InodeId inode_id) const {
+std::vector<HeldLock> FileLockTable::load_all_locks(Transaction& transaction, InodeId inode_id) const {
   std::vector<HeldLock> locks = load_main_locks(transaction, inode_id);
   if (const auto records = separate_records_.find(inode_id); records != separate_records_.end()) {
     for (const auto& [owner, owner_locks] : records->second.locks_by_owner)
@@ -65,17 +65,17 @@ std::vector<HeldLock> LockTable::load_all_locks(Transaction& transaction, InodeI
   return locks;
 }
 
-size_t LockTable::count_separate_locks(InodeId inode_id) const {
+size_t FileLockTable::count_separate_locks(InodeId inode_id) const {
   const auto records = separate_records_.find(inode_id);
   return records == separate_records_.end() ? 0 : records->second.lock_count;
 }
 
-bool LockTable::has_separate_record(InodeId inode_id, const Owner& owner) const {
+bool FileLockTable::has_separate_record(InodeId inode_id, const Owner& owner) const {
   const auto records = separate_records_.find(inode_id);
   return records != separate_records_.end() && records->second.locks_by_owner.contains(owner);
 }
 
-void LockTable::store_separate_record(Transaction& transaction, InodeId inode_id, const Owner& owner,
+void FileLockTable::store_separate_record(Transaction& transaction, InodeId inode_id, const Owner& owner,
                                       std::vector<HeldLock> locks) {
   SeparateRecords& records = separate_records_[inode_id];
   std::vector<HeldLock>& stored_locks = records.locks_by_owner[owner];
@@ -89,7 +89,7 @@ void LockTable::store_separate_record(Transaction& transaction, InodeId inode_id
   store_locks(transaction, make_key(make_lock_key(inode_id), kind, session_id, owner_id), std::move(locks));
 }
 
-bool LockTable::replace_locks(Transaction& transaction, InodeId inode_id,
+bool FileLockTable::replace_locks(Transaction& transaction, InodeId inode_id,
                               const std::vector<HeldLock>& old_locks, const std::vector<HeldLock>& new_locks,
                               bool may_separate) {
   const bool should_separate =
