@@ -23,7 +23,7 @@ void store_locks(Transaction& transaction, std::string key, std::vector<HeldLock
 }  // namespace
 
 void FileLockTable::recover_locks(Transaction& transaction,
-                              absl::FunctionRef<void(InodeId, const HeldLock&)> visitor) {
+                                  absl::FunctionRef<void(InodeId, const HeldLock&)> visitor) {
   scan_prefix(transaction, make_key(KeyPrefix::kFileLock), [&](std::string_view key, std::string_view value) {
     const auto inode_id = take_key_component<InodeId>(key);
     for (const HeldLock& held : decode_record<LockRecord>(value).locks) {
@@ -40,8 +40,8 @@ std::vector<HeldLock> FileLockTable::load_main_locks(Transaction& transaction, I
   return load_record<LockRecord>(transaction, make_lock_key(inode_id)).value_or(LockRecord{}).locks;
 }
 
-void FileLockTable::append_separate_locks(std::vector<HeldLock>& locks, InodeId inode_id, const HeldLock& request,
-                                      LockPredicate is_last) const {
+void FileLockTable::append_separate_locks(std::vector<HeldLock>& locks, InodeId inode_id,
+                                          const HeldLock& request, LockPredicate is_last) const {
   const auto records = separate_records_.find(inode_id);
   if (records == separate_records_.end()) return;
   const auto& owners = records->second.locks_by_owner;
@@ -76,7 +76,7 @@ bool FileLockTable::has_separate_record(InodeId inode_id, const Owner& owner) co
 }
 
 void FileLockTable::store_separate_record(Transaction& transaction, InodeId inode_id, const Owner& owner,
-                                      std::vector<HeldLock> locks) {
+                                          std::vector<HeldLock> locks) {
   SeparateRecords& records = separate_records_[inode_id];
   std::vector<HeldLock>& stored_locks = records.locks_by_owner[owner];
   if (stored_locks == locks) return;
@@ -90,8 +90,8 @@ void FileLockTable::store_separate_record(Transaction& transaction, InodeId inod
 }
 
 bool FileLockTable::replace_locks(Transaction& transaction, InodeId inode_id,
-                              const std::vector<HeldLock>& old_locks, const std::vector<HeldLock>& new_locks,
-                              bool may_separate) {
+                                  const std::vector<HeldLock>& old_locks,
+                                  const std::vector<HeldLock>& new_locks, bool may_separate) {
   const bool should_separate =
       separate_records_.contains(inode_id) || (may_separate && new_locks.size() >= kMinSeparatedLockCount);
   absl::flat_hash_set<Owner> exclusive_owners;

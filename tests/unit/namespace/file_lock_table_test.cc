@@ -11,7 +11,8 @@ constexpr InodeId kFileId{1000};
 FileLock make_flock(LockMode mode, uint64_t owner_id) { return {LockKind::kFlock, mode, owner_id}; }
 
 // Returns the number of locks that it has read.
-size_t set_flock(FileLockTable& table, Transaction& store, LockMode mode, uint64_t owner_id, bool may_separate) {
+size_t set_flock(FileLockTable& table, Transaction& store, LockMode mode, uint64_t owner_id,
+                 bool may_separate) {
   const HeldLock request{SessionId{1 + owner_id / 16}, make_flock(mode, owner_id)};
   std::vector<HeldLock> old_locks = FileLockTable::load_main_locks(store, kFileId);
   table.append_separate_locks(old_locks, kFileId, request, [](const HeldLock&) { return true; });
