@@ -13,7 +13,7 @@ namespace {
 // Of one job on one shard. They share log entries, which matters for small directories.
 constexpr uint64_t kMaxConcurrentStepCount = 128;
 // A step with a path up to this size does not wait for JobWalkBudget::long_path_bytes.
-constexpr uint64_t kMaxShortPathBytes = RIDGE_STEP_SIZE(16) * 256;
+constexpr uint64_t kMaxShortPathBytes = RIDGE_STEP_SIZE(16) * uint64_t{256};
 constexpr Duration kStepRetryDelay = 250ms;
 
 // A directory that is being visited. The top one is the root's parent, and has no name.

@@ -11,7 +11,7 @@ namespace {
 
 constexpr uint32_t kPageEntryCount = RIDGE_STEP_SIZE(512);
 // Of one job on one shard.
-constexpr uint64_t kMaxEntryCountInProgress = 2 * kPageEntryCount;
+constexpr uint64_t kMaxEntryCountInProgress = uint64_t{2} * kPageEntryCount;
 // A step that has waited this long for them replies without progress, so that it does not time out.
 constexpr Duration kMaxEntryPermitWait = 10s;
 constexpr size_t kMaxMembershipCount = 65536;

@@ -76,6 +76,7 @@ class PageRemover {
     }
     const auto apply_removals = [&](RequestContext& step_context) {
       std::vector<InodeId> inode_ids;
+      inode_ids.reserve(removals.size());
       for (const auto& [file, changes] : removals) inode_ids.push_back(file->entry.inode_id);
       PrefetchingTransaction transaction(step_context.transaction, std::move(inode_ids));
       RequestContext context{transaction, step_context.caller, step_context.session_id, step_context.now};

@@ -59,6 +59,7 @@ Task<> TrashPurger::purge_expired_entries() {
           TrashTable::list_expiring_entries(*transaction, end_time, kExpiryBatchSize, start);
       if (records.size() == kExpiryBatchSize) previous = records.back();
       std::vector<InodeId> inode_ids;
+      inode_ids.reserve(records.size());
       for (const TrashRecord& record : records) inode_ids.push_back(record.id.inode_id);
       PrefetchingTransaction purge(*transaction, std::move(inode_ids));
       for (const TrashRecord& record : records) {
