@@ -28,8 +28,8 @@ constexpr Duration kMaxScanStepTime = 50ms;
 // While clients are active, scans get one part in this many of the thread's time.
 constexpr int kScanTimeDivisor = 3;
 // This applies instead if the requests that wait after a step need a quarter of its time. A step's writes
-// also cost each replica their application and compaction (journal/690-where-the-time-goes.md).
-constexpr int kBusyScanTimeDivisor = 16;
+// also cost each replica their application and compaction (journal/795-speed-of-a-removal.md).
+constexpr int kBusyScanTimeDivisor = 6;
 constexpr Duration kActivityTimeout = 2s;
 constexpr Duration kCountingPeriod = 100ms;
 // Clients are unequal if one sends this many times the requests of another.

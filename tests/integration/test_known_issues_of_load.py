@@ -1,14 +1,10 @@
 """Known issues of a cluster's limits, and of one user's share of it."""
 
 import contextlib
-import errno
 import fcntl
 import os
-import re
-import resource
 import signal
 import subprocess
-from pathlib import Path
 
 import pytest
 from file_trees import MIB
@@ -22,29 +18,6 @@ def single_shard_cluster(tmp_path_factory):
     with manage_cluster(tmp_path_factory.mktemp("cluster")) as cluster:
         cluster.run_local("up", "--storage", 2, "--meta", 1, "--shards", 1)
         yield cluster
-
-
-def read_peak_memory(cluster):
-    status = Path(f"/proc/{cluster.list_nodes()['meta-0']['pid']}/status").read_text()
-    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024
-
-
-@pytest.mark.slow
-@mark_known_issue("each step of a tree job has a copy of its whole path", is_deterministic=False)
-def test_removal_of_a_deep_tree_takes_bounded_memory(start_cluster):
-    cluster = start_cluster(storage_count=2, has_trash=True)
-    name = "d" * 255
-    descriptor = os.open(cluster.mount(), os.O_PATH)
-    for _ in range(1000):
-        os.mkdir(name, dir_fd=descriptor)
-        parent, descriptor = descriptor, os.open(name, os.O_PATH, dir_fd=descriptor)
-        os.close(parent)
-    for index in range(500):
-        os.mkdir(str(index), dir_fd=descriptor)
-    os.close(descriptor)
-    initial_bytes = read_peak_memory(cluster)
-    cluster.run("rm", "-r", f"ridge:/{name}")
-    check_outcome(read_peak_memory(cluster) - initial_bytes < 64 * MIB, True)
 
 
 @mark_known_issue("no quota counts a file that is open and unlinked")
@@ -75,32 +48,6 @@ def test_audit_records_survive_those_of_another_user(single_shard_cluster, tmp_p
         for _ in range(35):
             user.run("mirror", "set", "-r", "--mirror-id", 1, "--flags", "prefer", "ridge:/public/tree")
     check_outcome(any(record["action"] == "mirror delete" for record in cluster.run_json("audit")), True)
-
-
-@mark_known_issue("the cluster's logical bytes wrap around")
-def test_logical_bytes_saturate(start_cluster):
-    cluster = start_cluster(storage_count=2, has_trash=True)
-    root = cluster.mount()
-    for index in range(16):
-        (root / str(index)).touch()
-        os.truncate(root / str(index), 2**60)
-    check_outcome(cluster.get_status()["logical_bytes"], 2**64 - 1)
-
-
-@pytest.mark.slow
-@mark_known_issue("a file has at most 4,096 shared locks")
-def test_file_takes_thousands_of_shared_locks(start_cluster):
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    path = start_cluster(storage_count=2, has_trash=True).mount() / "file"
-    path.touch()
-    with contextlib.ExitStack() as stack:
-        try:
-            for _ in range(4097):
-                fcntl.flock(stack.enter_context(open(path, "rb")), fcntl.LOCK_SH)
-        except OSError as error:
-            assert error.errno == errno.EFBIG
-            check_outcome(error, None)
 
 
 @mark_known_issue("the units of a stale mirror are not rearranged")

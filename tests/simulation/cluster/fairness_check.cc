@@ -88,8 +88,8 @@ Task<uint64_t> count_scan_steps(Duration request_interval) {
 Task<> check_scan_beside_backlog() {
   const uint64_t light_step_count = co_await count_scan_steps(5ms);
   const uint64_t busy_step_count = co_await count_scan_steps(1us);
-  EXPECT_LT(busy_step_count, light_step_count / 3) << "scan does not yield to a backlog";
-  EXPECT_GT(busy_step_count, light_step_count / 10) << "starved scan";
+  EXPECT_LT(busy_step_count, light_step_count * 3 / 5) << "scan does not yield to a backlog";
+  EXPECT_GT(busy_step_count, light_step_count * 2 / 5) << "starved scan";
 }
 
 // Each client of the burst has one waiting request, so equal shares for clients give the order of arrival.
