@@ -1,7 +1,6 @@
 #include "meta/jobs/job_coordinator.h"
 
 #include "base/simulation_hooks.h"
-#include "meta/jobs/job_walker.h"
 #include "meta/jobs/tree_operation.h"
 #include "meta/namespace/operations.h"
 #include "meta/records.h"
@@ -27,8 +26,7 @@ void store_record(Transaction& transaction, const TreeJobRecord& record) {
 
 }  // namespace
 
-TreeJobCoordinator::TreeJobCoordinator(Namespace& services)
-    : services_(services), task_permits_(kMaxTaskCount) {
+TreeJobCoordinator::TreeJobCoordinator(Namespace& services) : services_(services), budget_(kMaxTaskCount) {
   scan_prefix(*BackgroundTransaction(shard_.get_leadership()),
               make_key(KeyPrefix::kExtended, ExtendedKey::kTreeJob),
               [this](std::string_view /*key*/, std::string_view value) {
@@ -63,7 +61,6 @@ Result<StartTreeJobRequest::Reply> TreeJobCoordinator::create_job(RequestContext
                        .link = operation->changes_tree ? request.link : Link(),
                        .credentials = caller.credentials,
                        .should_report_successes = request.should_report_successes};
-  record.credentials.assumed_path.clear();
   store_record(context.transaction, record);
   start_run(record);
   return StartTreeJobRequest::Reply{record.job_id};
@@ -109,7 +106,7 @@ void TreeJobCoordinator::start_run(TreeJobRecord record) {
 }
 
 Task<> TreeJobCoordinator::walk_while_polled(TreeJobRun& run) {
-  while (!co_await run.run_while_polled(walk_job_tree(services_, run, task_permits_))) {
+  while (!co_await run.run_while_polled(walk_job_tree(services_, run, budget_))) {
     RIDGE_RECORD_BRANCH("tree job suspended");
     run.progress.totals = {};
     run.stall_cause.reset();
@@ -170,7 +167,11 @@ Task<Result<PollTreeJobReply>> TreeJobCoordinator::poll_job(const Identity& iden
     if (request.should_cancel) cancel_run(context.transaction, *run);
     return EmptyReply();
   };
-  RIDGE_CO_TRY(co_await shard_.run_read<EmptyReply>(identity, {}, InodeId{}, record_poll));
+  ReplyBarrier barrier;
+  const auto recorded = co_await shard_.run_read<EmptyReply>(identity, {}, InodeId{}, record_poll, &barrier);
+  // Steps wait for the next challenge, and progress is true also if a deposed leader reports it.
+  if (barrier && (!recorded || request.should_cancel)) co_await *barrier;
+  RIDGE_CO_TRY(recorded);
   if (request.should_forget) co_return PollTreeJobReply();
   PollTreeJobReply reply = co_await run->wait_for_reply();
   if (!has_challenges) reply.challenge = 0;

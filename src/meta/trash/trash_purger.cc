@@ -5,6 +5,7 @@
 #include "base/simulation_hooks.h"
 #include "cluster/trash_space.h"
 #include "meta/namespace/operations.h"
+#include "meta/prefetching_transaction.h"
 #include "meta/records.h"
 
 namespace ridge {
@@ -23,6 +24,7 @@ void TrashPurger::add_handlers(RpcService& service) {
   service.add_handler(&trimmer_, &TrashTrimmer::trim_pool);
   service.add_handler(this, &TrashPurger::survey_pool);
   service.add_handler(this, &TrashPurger::find_children);
+  service.add_handler(this, &TrashPurger::wait_for_deletions);
 }
 
 TrashPurger::TrashPurger(Namespace& services) : services_(services) {
@@ -57,11 +59,15 @@ Task<> TrashPurger::purge_expired_entries() {
       const std::vector<TrashRecord> records =
           TrashTable::list_expiring_entries(*transaction, end_time, kExpiryBatchSize, start);
       if (records.size() == kExpiryBatchSize) previous = records.back();
+      std::vector<InodeId> inode_ids;
+      inode_ids.reserve(records.size());
+      for (const TrashRecord& record : records) inode_ids.push_back(record.id.inode_id);
+      PrefetchingTransaction purge(*transaction, std::move(inode_ids));
       for (const TrashRecord& record : records) {
         if (record.directory)
           directory_ids.push_back(record.id);
         else
-          table_.purge_entry(*transaction, record);
+          table_.purge_entry(purge, record);
       }
     }
     if (!directory_ids.empty()) co_await purge_empty_directories(std::move(directory_ids));
@@ -124,6 +130,12 @@ Task<Result<FindTrashChildrenRequest::Reply>> TrashPurger::find_children(const I
         }
         return reply;
       });
+}
+
+Task<Result<EmptyReply>> TrashPurger::wait_for_deletions(const Identity& /*identity*/,
+                                                         WaitForDeletionsRequest /*request*/) {
+  co_await with_timeout(WaitForDeletionsRequest::kMaxWait, services_.files.wait_for_deletions());
+  co_return EmptyReply();
 }
 
 Task<> TrashPurger::request_trims() {
