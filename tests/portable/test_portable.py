@@ -56,9 +56,14 @@ def test_demo_passes(tree):
     run_command(SOURCE_DIRECTORY / "scripts/demo", tree / "bin/ridge")
 
 
-def test_burst_through_mounts_verifies(tree, tmp_path):
-    run_command(tree / "bin/ridge", "bench", "checkpoint", "--workload", "small", "--interface", "mount",
-                "--scale", "0.002", "--storage", "12", "--meta", "3", "--clients", "2", "--tls",
+@pytest.mark.parametrize("runnable_thread_count", [1, 10_000])
+def test_burst_through_mounts_verifies(tree, tmp_path, runnable_thread_count):
+    """On an overloaded host a mount binds itself to a CPU, and batches its requests and replies."""
+    load_path = tmp_path / "loadavg"
+    load_path.write_text(f"0.00 0.00 0.00 {runnable_thread_count}/10000 1\n")
+    run_command("unshare", "--mount", "sh", "-c", 'mount --bind "$0" /proc/loadavg && exec "$@"', load_path,
+                tree / "bin/ridge", "bench", "checkpoint", "--workload", "small", "--interface", "mount",
+                "--scale", "0.01", "--storage", "12", "--meta", "3", "--clients", "2", "--tls",
                 "--directory", tmp_path)
 
 

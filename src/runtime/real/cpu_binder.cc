@@ -25,10 +25,11 @@ class DefaultCpuSet {
   }
 
  private:
-  // A `size` of zero removes the default.
+  // A `size` of zero removes the default. The default stack size stays, because `attributes` has none.
   static void set_default(const cpu_set_t& cpus, size_t size) {
     pthread_attr_t attributes;
-    if (::pthread_getattr_default_np(&attributes) != 0) return;
+    // In glibc 2.28, pthread_getattr_default_np() does not copy the CPU set, which would then be freed twice.
+    ::pthread_attr_init(&attributes);
     ::pthread_attr_setaffinity_np(&attributes, size, &cpus);
     ::pthread_setattr_default_np(&attributes);
     ::pthread_attr_destroy(&attributes);
