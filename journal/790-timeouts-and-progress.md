@@ -45,7 +45,8 @@ One run each, on a loaded host, with `tc` on loopback and a queue of 2 MB. A `cp
 
 The last rows were a surprise. Read-ahead took a reader that had waited for 2 s for an idle one, and cancelled prefetches that the servers still sent.
 
-A limit on a client's concurrent puts was written and removed: the C API and `ridge bench` have one already.
+A limit on a client's concurrent puts was written and removed: the C API and `ridge bench` have one already. 520,000 puts in progress from 32 clients, on four cores,
+failed neither before nor after, so the report of EIO at that load was not reproduced.
 
 ## What remains
 

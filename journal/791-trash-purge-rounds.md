@@ -16,8 +16,8 @@ starts none. Writers wait for the round in their request, and retry without a ba
 
 | | Before | After |
 | --- | --- | --- |
-| Ten bursts through a mount, slowest (one run each, loaded host) | 10 MB/s | 79 MB/s |
-| The last three against the first three | 12.0 times slower | 1.1 times |
+| Ten bursts through a mount, slowest (three simultaneous pairs on a loaded host) | 10 to 12 MB/s | 139 to 171 MB/s; 79 in an earlier run |
+| The last three against the first three | 9.6 to 20.6 times slower | 1.2 to 1.6 times |
 | 72 files into a full cluster, in simulated time | 13.0 s | Below 1 s |
 
 A cluster that is not finalized at format version 6 keeps the old wait.
