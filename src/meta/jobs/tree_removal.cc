@@ -6,9 +6,13 @@
 #include "meta/namespace/changes.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
+#include "meta/prefetching_transaction.h"
 
 namespace ridge {
 namespace {
+
+// Files whose inodes are on another shard are planned one by one, and stay locked during a round trip.
+constexpr size_t kMaxBatchFileCount = 16;
 
 Task<Status> plan_entry_removal(TreeStep& step, const NamedEntry& named, Plan& plan) {
   const RemoveRequest request{{}, step.get_scope().directory_id, named.name, named.entry.is_directory()};
@@ -32,7 +36,7 @@ class PageRemover {
     TaskGroup removals;
     for (const auto& [shard_id, shard_files] : remaining_files_) {
       for (FileList group = shard_files; !group.empty() && status_;) {
-        const FileList batch = group.first(std::min(group.size(), kTreeTurnEntryCount));
+        const FileList batch = group.first(std::min(group.size(), kMaxBatchFileCount));
         group = group.subspan(batch.size());
         co_await step_.wait_for_turn();
         removals.spawn(remove_batch(batch));
@@ -54,7 +58,7 @@ class PageRemover {
     Namespace& services = step_.get_services();
     const ShardId shard_id = services.shard.get_id();
     const InodeId directory_id = step_.get_scope().directory_id;
-    Plan plan{.caller = {step_.get_scope().credentials}};
+    Plan plan{.caller = make_caller(services.shard.get_internal_identity(), step_.get_scope().credentials)};
     Result<InspectEntryReply> inspection = inspect_own_entry(services, plan, {directory_id, files[0].name});
     std::vector<std::pair<const NamedEntry*, ShardChanges>> removals;
     for (const NamedEntry& file : files) {
@@ -70,7 +74,12 @@ class PageRemover {
       else
         remaining_files_[get_shard_id(file.entry.inode_id)].push_back(&file);
     }
-    const auto apply_removals = [&](RequestContext& context) {
+    const auto apply_removals = [&](RequestContext& step_context) {
+      std::vector<InodeId> inode_ids;
+      inode_ids.reserve(removals.size());
+      for (const auto& [file, changes] : removals) inode_ids.push_back(file->entry.inode_id);
+      PrefetchingTransaction transaction(step_context.transaction, std::move(inode_ids));
+      RequestContext context{transaction, step_context.caller, step_context.session_id, step_context.now};
       for (const auto& [file, changes] : removals) {
         if (check_changes(services, context, changes)) {
           apply_changes(services, context, changes);
