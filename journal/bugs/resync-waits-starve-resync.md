@@ -14,5 +14,5 @@ later writes and evicted the next. An evicted barrier now stands for the next la
 
 **Tests.** `DirectoryWait.RequestsWithoutProgressDoNotGrowWithTheFiles`, `DirectoryWait.ManyWaitsForAShardDoNotCoverLaterWrites` and `DirectoryWait.ShardKeepsAShareOfOneUsersWaitsAndWakesThem`.
 
-**Cost.** A pending file is asked for again only in its turn. With 4,096 files that stay pending, that is every 256 s, so a loss is reported later,
+**Cost.** While 16 files stay pending, the other pending files are not asked for again. So a loss is reported later,
 and a timeout can name a file that has become protected since. A client of 0.5.0 repeats a wait beyond its share without a pause, in the fair queue.

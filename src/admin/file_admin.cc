@@ -20,7 +20,7 @@ namespace {
 constexpr Duration kMaxViewAge = 1s;
 // A writer's commit waits behind the changes that are queued on its shard (journal/165-bulk-split.md).
 constexpr uint64_t kMaxConcurrentChangeCount = 1024;
-// Files that were pending in one reply take turns, so the requests of a wait that makes no progress do not
+// Only this many pending files repeat their requests, so the requests of a wait that makes no progress do not
 // grow with its files. A shard replies after kRepeatInterval, or at once if it has too many waits.
 constexpr uint64_t kMaxRepeatedWaitCount = 16;
 constexpr Duration kRepeatInterval = 1s;
@@ -121,7 +121,7 @@ class FileAdmin::Implementation {
     RIDGE_CO_ASSIGN(request.map_epoch, co_await get_fresh_epoch());
     ProbeMode mode = ProbeMode::kSkipStraggler;
     RIDGE_CO_ASSIGN(std::shared_ptr<const ClusterView> view, co_await get_view(0, mode));
-    for (Semaphore::Permit permit;;) {
+    for (std::optional<Semaphore::Permit> permit;;) {
       const TimePoint send_time = get_time();
       const bool is_repeated = request.barrier != 0;
       request.map_epoch = std::max(request.map_epoch, view->map.epoch);
@@ -134,8 +134,8 @@ class FileAdmin::Implementation {
       const bool is_pending = reply.outcome == WaitOutcome::kPending || awaits_servers;
       if (is_pending) {
         if (is_repeated || awaits_servers) co_await sleep_until(send_time + kRepeatInterval);
-        permit = {};
-        permit = co_await repeated_wait_permits.acquire();
+        // The file keeps its permit, because only a request during which its job ends gets kUnplaceable.
+        if (!permit) permit = co_await repeated_wait_permits.acquire();
       }
       if (reply.outcome != WaitOutcome::kProtected) mode = ProbeMode::kAll;
       RIDGE_CO_ASSIGN(view, co_await get_view(0, mode));

@@ -1,6 +1,7 @@
 #include "admin/tree_wait.h"
 
 #include <map>
+#include <ranges>
 
 #include "admin/moved_files.h"
 #include "simulation/files/file_cluster.h"
@@ -12,8 +13,8 @@ class DirectoryWait : public FileCluster {
  protected:
   using Outcomes = std::map<std::string, WaitOutcome>;
 
-  Task<> create_tree() {
-    co_await start_cluster();
+  Task<> create_tree(SimulatedClusterOptions options = {}) {
+    co_await start_cluster(std::move(options));
     tree_id =
         (co_await client->get_namespace().make_directory({}, kRootInode, "tree", 0755))->attributes.inode_id;
     EXPECT_OK(co_await client->get_namespace().make_directory({}, tree_id, "directory", 0711));
@@ -94,6 +95,28 @@ SIMULATION_TEST_F(DirectoryWait, RequestsWithoutProgressDoNotGrowWithTheFiles) {
   co_await wait.join();
   EXPECT_EQ(outcomes, Outcomes());
   EXPECT_LT(count_requests(WaitForFileRequest::kMethod), 3 * kFileCount);
+}
+
+SIMULATION_TEST_F(DirectoryWait, ReportsUnplaceableFilesWhoseJobsOutlastARequest) {
+  constexpr uint64_t kFileCount = 200;
+  constexpr uint64_t kChunkCount = 8;
+  co_await create_tree({.storage_count = 3, .meta = {.files = {.max_task_count = 1}}});
+  for (const TestFile& file : co_await put_files(kFileCount, 10, kThreeMirrors, "tree/file")) {
+    CO_ASSERT_ASSIGN(OpenFile handle, co_await client->open_file({}, file.id, O_WRONLY));
+    for (uint64_t index = 1; index < kChunkCount; ++index)
+      CO_ASSERT_OK(co_await handle.write(index * kChunkSize, Bytes::copy_from("data")));
+    CO_ASSERT_OK(co_await handle.close());
+  }
+  CO_ASSERT_EQ(co_await wait_for_resync(), WaitOutcome::kProtected);
+  co_await destroy_server("storage-2");
+  CO_ASSERT_EQ(co_await wait_for_repair(), WaitOutcome::kUnplaceable);
+  simulator.get_network().set_latency({20ms, 20ms});
+  const uint64_t first_task_count = (co_await get_counters()).statistics.failed_task_count;
+  const Outcomes outcomes = co_await wait_for_directory(*client, 1h);
+  EXPECT_EQ(std::ranges::count(std::views::values(outcomes), WaitOutcome::kUnplaceable), kFileCount);
+  // Each file has a job for its first request, one for its repeated requests, and background retries.
+  const uint64_t task_count = (co_await get_counters()).statistics.failed_task_count - first_task_count;
+  EXPECT_LT(task_count, 6 * kFileCount * kChunkCount);
 }
 
 Task<> send_wait(Client& client, InodeId inode_id, std::map<WaitOutcome, uint64_t>& reply_counts) {
