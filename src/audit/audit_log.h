@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "protocol/audit_messages.h"
@@ -25,15 +27,24 @@ class AuditLog {
   void append_record(AuditRecord record);
   // Adds `record` in a transaction of its own, and returns once it is durable.
   Task<> commit_record(AuditRecord record);
-  // Call it from LeaderService::flush_deferred_writes(). It discards the oldest records past the capacity.
-  void flush(Transaction& transaction);
+  // Call it from LeaderService::flush_deferred_writes(). Past the capacity, it discards the oldest records of
+  // the user that has the most bytes. Before `format_version` 6, all records count as one user's.
+  void flush(Transaction& transaction, uint32_t format_version);
 
   Task<Result<ReadAuditLogReply>> read_page(const Identity& caller, ReadAuditLogRequest request);
 
  private:
+  struct Share {
+    uint64_t size_bytes = 0;
+    uint64_t begin_offset = 0;  // The user has no batch below it.
+  };
+  using ShareMap = std::map<uint32_t, Share>;
+  class StreamWriter;
+
   Leadership& leadership_;
   uint64_t stream_capacity_bytes_;
   std::array<std::vector<AuditRecord>, 2> pending_records_;  // By AuditStream.
+  std::array<std::optional<ShareMap>, 2> shares_;  // The same. Loaded at the first flush.
 };
 
 }  // namespace ridge

@@ -51,6 +51,10 @@ Task<Result<ByteChain>> slice_data(const ByteChain& data, ByteRange range) {
   co_return data.slice(range.begin, range.size());
 }
 
+bool has_common_user(const LockFences::UserIds& left, const LockFences::UserIds& right) {
+  return std::ranges::find_first_of(left, right) != left.end();
+}
+
 }  // namespace
 
 class Client::Implementation {
@@ -58,11 +62,25 @@ class Client::Implementation {
   Implementation(ClientOptions options, std::unique_ptr<ClusterConnection> connection)
       : context(std::move(options), std::move(connection)) {
     context.names.get_leases().set_enabled(context.options.uses_leases);
+    context.caller.get_lock_fences().set_writer_lister([this](InodeId inode_id) {
+      const FileWriter* writer = find_writer(inode_id);
+      return writer == nullptr ? LockFences::UserIds() : writer->list_unsaved_user_ids();
+    });
   }
 
   FileWriter* find_writer(InodeId inode_id) {
     const auto entry = context.file_writers.find(inode_id);
     return entry == context.file_writers.end() ? nullptr : entry->second;
+  }
+
+  Task<> flush_files(std::function<bool(const FileWriter&)> is_selected) {
+    std::vector<Task<>> tasks;
+    for (const auto& [inode_id, writer] : context.file_writers) {
+      if (is_selected(*writer)) tasks.push_back(writer->publish_changes(writer->shared_from_this()));
+    }
+    TaskGroup flushes;
+    for (Task<>& task : tasks) flushes.spawn(std::move(task));
+    co_await flushes.join();
   }
 
   // `reply` comes from a request with `options`.
@@ -364,12 +382,23 @@ bool Client::has_open_leased_append(InodeId inode_id) {
 }
 
 Task<> Client::flush_all_files() {
-  std::vector<Task<>> tasks;
-  for (const auto& [inode_id, writer] : implementation_->context.file_writers)
-    tasks.push_back(writer->publish_changes(writer->shared_from_this()));
-  TaskGroup flushes;
-  for (Task<>& task : tasks) flushes.spawn(std::move(task));
-  co_await flushes.join();
+  return implementation_->flush_files([](const FileWriter&) { return true; });
+}
+
+Task<> Client::flush_user_files(LockFences::UserIds user_ids, InodeId inode_id) {
+  return implementation_->flush_files([user_ids = std::move(user_ids), inode_id](const FileWriter& writer) {
+    return writer.get_committed_attributes().inode_id == inode_id || has_common_user(writer.get_writer_user_ids(), user_ids);
+  });
+}
+
+bool Client::may_have_mapped_stores(InodeId inode_id, const LockFences::UserIds& user_ids) {
+  const FileWriter* writer = implementation_->find_writer(inode_id);
+  return writer != nullptr && has_common_user(writer->get_mapping_user_ids(), user_ids);
+}
+
+bool Client::is_open_only_by_other_users(InodeId inode_id, uint32_t user_id) {
+  const FileWriter* writer = implementation_->find_writer(inode_id);
+  return writer != nullptr && !writer->has_caller(user_id);
 }
 
 Generation Client::get_written_generation(InodeId inode_id) {

@@ -97,6 +97,12 @@ class Client {
   // Waits until the earlier changes of all files have failed, or are committed and in the other mounts'
   // caches.
   Task<> flush_all_files();
+  // The same for the files that one of `user_ids` has changed, and for `inode_id`.
+  Task<> flush_user_files(LockFences::UserIds user_ids, InodeId inode_id);
+  // True if one of `user_ids` may have stored into a mapping of the open file.
+  bool may_have_mapped_stores(InodeId inode_id, const LockFences::UserIds& user_ids);
+  // True if the file is open, and `user_id` has opened none of its handles.
+  bool is_open_only_by_other_users(InodeId inode_id, uint32_t user_id);
   // Returns the data generation of this client's last change of an open file, or zero.
   Generation get_written_generation(InodeId inode_id);
   // `handler` is called when a failed save has discarded a file's buffered writes. It may be null.

@@ -74,16 +74,22 @@ FileWriter::~FileWriter() {
   context_.file_writers.erase(inode_id_);
 }
 
-Task<> FileWriter::wait_for_buffer_space() {
-  has_throttled_write_ |= context_.write_budget.is_exhausted();
+void FileWriter::record_writer(uint32_t user_id) {
+  if (!has_unsaved_changes() && recall_count_ <= finished_recall_count_)
+    writer_user_ids_.clear();
+  insert_user_id(writer_user_ids_, user_id);
+}
+
+Task<> FileWriter::wait_for_buffer_space(uint32_t user_id) {
+  has_throttled_write_ |= context_.write_budget.is_exhausted(user_id);
   ++throttled_write_count_;
   const absl::Cleanup end_wait = [this] { --throttled_write_count_; };
-  co_await context_.write_budget.wait_for_space();
+  co_await context_.write_budget.wait_for_space(user_id);
 }
 
 Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source) {
   for (uint64_t position = 0; position < data.size();) {
-    if (!is_leased(source)) co_await wait_for_buffer_space();
+    if (!is_leased(source)) co_await wait_for_buffer_space(caller.credentials.user_id);
     if (!is_from_mapping(source)) RIDGE_CO_TRY(report_failure(caller));
     const uint64_t length = std::min(data.size() - position, kChunkSize - (offset + position) % kChunkSize);
     const auto add_bytes = [&] {
@@ -110,6 +116,7 @@ void FileWriter::buffer_write(const Caller& caller, uint64_t offset, const ByteC
       open_chunks_.size() >= get_max_group_chunk_count(*layout_, kMaxBatchChunkCount))
     seal_buffers();
   if (open_chunks_.empty()) open_extent_count_ = 0;
+  record_writer(caller.credentials.user_id);
   std::unique_ptr<Change>& slot = open_chunks_[index];
   if (!slot) slot = create_buffer(caller.credentials, index);
   add_to_buffer(caller, *slot, offset % kChunkSize, data, source);
@@ -118,8 +125,9 @@ void FileWriter::buffer_write(const Caller& caller, uint64_t offset, const ByteC
 Task<Status> FileWriter::append(const Caller& caller, ByteChain data, WriteSource source, bool is_continued) {
   if (data.empty()) co_return {};
   // The earlier parts may be what exhausts the budget.
-  if (!is_leased(source) && !is_append_incomplete()) co_await wait_for_buffer_space();
+  if (!is_leased(source) && !is_append_incomplete()) co_await wait_for_buffer_space(caller.credentials.user_id);
   RIDGE_CO_TRY(report_failure(caller));
+  record_writer(caller.credentials.user_id);
   if (!is_append_incomplete()) {
     select_lease(source);
     if (!open_append_) {
@@ -156,6 +164,7 @@ void FileWriter::run_before_incomplete_append(absl::FunctionRef<void()> action) 
   action();
   seal_buffers();
   select_lease(source);
+  record_writer(incomplete_append_.caller.credentials.user_id);
   open_append_ = create_buffer(incomplete_append_.caller.credentials, std::nullopt);
   incomplete_append_.deadline = deadline;
   add_to_buffer(incomplete_append_.caller, *open_append_, 0, parts);
@@ -168,7 +177,7 @@ std::unique_ptr<FileWriter::Change> FileWriter::create_buffer(const Credentials&
   change->chunk_index = chunk_index;
   change->lease_incarnation = open_lease_incarnation_;
   change->base_offset = chunk_index ? get_chunk_range(*chunk_index).begin : get_projected_size();
-  change->account.emplace(context_.write_budget, [this] { seal_for_budget(); });
+  change->account.emplace(context_.write_budget, credentials.user_id, [this] { seal_for_budget(); });
   return change;
 }
 
@@ -182,7 +191,11 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
                                WriteSource source) {
   const uint64_t caller_id = is_from_mapping(source) ? kMappingCallerId : caller.id;
   if (std::ranges::count(change.caller_ids, caller_id) == 0) change.caller_ids.push_back(caller_id);
-  if (is_from_mapping(source)) change.write_back_caller_id = caller.id;
+  for (const uint32_t user_id : caller.user_ids) record_writer(user_id);
+  if (is_from_mapping(source)) {
+    change.write_back_caller_id = caller.id;
+    for (const uint32_t user_id : mapping_user_ids_) record_writer(user_id);
+  }
   if (caller.credentials.user_id != 0) change.credentials = caller.credentials;
   ExtentBuffer& buffer = change.buffer;
   last_write_time_ = std::max(get_runtime().get_wall_time(),
@@ -289,9 +302,10 @@ std::shared_ptr<FileWriter::OperationResult> FileWriter::enqueue_operation(Opera
   return result;
 }
 
-Task<Result<Attributes>> FileWriter::run_in_order(Operation operation) {
+Task<Result<Attributes>> FileWriter::run_in_order(uint32_t user_id, Operation operation) {
   // The append may have ended early, and then its bytes precede this call.
   if (is_append_incomplete()) co_await wait_for_complete_append();
+  record_writer(user_id);
   const auto result = enqueue_operation(std::move(operation));
   co_await result->wait();
   if (result->get_value()) RIDGE_CO_TRY(co_await wait_for_invalidation());
@@ -299,27 +313,30 @@ Task<Result<Attributes>> FileWriter::run_in_order(Operation operation) {
 }
 
 Task<Result<Attributes>> FileWriter::set_attributes(Credentials credentials, AttributeChange change) {
+  const uint32_t user_id = credentials.user_id;
   Operation operation =
       bind_mutation(context_.caller, inode_id_,
                     SetAttributesRequest{.header = make_header(std::move(credentials)), .change = change});
-  if (!change.size || change.is_extension_only) return run_in_order(std::move(operation));
-  return run_in_order(std::bind_front(&FileWriter::run_truncation, this, std::move(operation)));
+  if (!change.size || change.is_extension_only) return run_in_order(user_id, std::move(operation));
+  return run_in_order(user_id, std::bind_front(&FileWriter::run_truncation, this, std::move(operation)));
 }
 
 Task<Result<Attributes>> FileWriter::punch_hole(Credentials credentials, ByteRange range) {
+  const uint32_t user_id = credentials.user_id;
   Operation operation =
       bind_mutation(context_.caller, inode_id_,
                     PunchHoleRequest{.header = make_header(std::move(credentials)), .range = range});
-  return run_in_order(std::bind_front(&FileWriter::run_hole_punch, this, std::move(operation), range));
+  return run_in_order(user_id, std::bind_front(&FileWriter::run_hole_punch, this, std::move(operation), range));
 }
 
 Task<Result<Attributes>> FileWriter::begin_truncation(Credentials credentials) {
   ++truncating_handle_count_;
+  const uint32_t user_id = credentials.user_id;
   Operation operation = bind_mutation(context_.caller, inode_id_,
                                       CommitWriteRequest{.header = make_header(std::move(credentials)),
                                                          .write = {.should_truncate = true},
                                                          .should_keep_snapshot = true});
-  return run_in_order(std::bind_front(&FileWriter::run_truncation, this, std::move(operation)));
+  return run_in_order(user_id, std::bind_front(&FileWriter::run_truncation, this, std::move(operation)));
 }
 
 void FileWriter::end_truncation(const Credentials& credentials) {

@@ -33,6 +33,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
     Credentials credentials;
     uint64_t id = 0;
     uint64_t initial_failure_count = 0;  // `failure_count_` when the handle was opened.
+    LockFences::UserIds user_ids;  // Those of add_caller_user().
   };
 
   // What a read must put on top of the committed contents.
@@ -73,7 +74,19 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // True once any writer of this process has discarded its buffers. Async-signal-safe.
   static bool has_any_failed();
 
-  Task<> wait_for_buffer_space();
+  // Returns the users whose changes may be unsaved or hidden by other mounts' caches.
+  const LockFences::UserIds& get_writer_user_ids() const { return writer_user_ids_; }
+  // The same, but empty if all changes are saved.
+  LockFences::UserIds list_unsaved_user_ids() const {
+    return has_unsaved_changes() ? writer_user_ids_ : LockFences::UserIds();
+  }
+  // Returns the users that may have stored into a mapping.
+  const LockFences::UserIds& get_mapping_user_ids() const { return mapping_user_ids_; }
+  // `user_id` writes through the handle, whatever its credentials are.
+  void add_caller_user(Caller& caller, uint32_t user_id);
+  bool has_caller(uint32_t user_id) const;
+
+  Task<> wait_for_buffer_space(uint32_t user_id);
   Task<Status> write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source);
   Task<Status> append(const Caller& caller, ByteChain data, WriteSource source, bool is_continued);
   void record_dirty_pages(ByteRange range);
@@ -157,6 +170,9 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   std::unique_ptr<Change> create_buffer(const Credentials& credentials,
                                         std::optional<ChunkIndex> chunk_index);
+  bool has_unsaved_changes() const { return !queue_.empty() || !open_chunks_.empty() || open_append_; }
+  // Call it before the change enters a buffer or the queue.
+  void record_writer(uint32_t user_id);
   void seal_idle_buffers();
   void seal_for_budget();
   Task<> wait_for_complete_append();
@@ -168,7 +184,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
                      WriteSource source = WriteSource::kCall);
   void seal_buffer(Change& change);
   std::shared_ptr<OperationResult> enqueue_operation(Operation operation);
-  Task<Result<Attributes>> run_in_order(Operation operation);
+  Task<Result<Attributes>> run_in_order(uint32_t user_id, Operation operation);
   Task<> wait_for_sequence(uint64_t sequence);
   // Fills the empty `extents`. Returns the sequence of the first queued change among them, or UINT64_MAX.
   uint64_t collect_extents(ByteRange range, std::vector<BufferedExtent>& extents) const;
@@ -262,7 +278,9 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   bool has_throttled_write_ = false;    // One has waited since the last write-back check.
 
   uint64_t last_caller_id_ = 0;
-  absl::btree_set<uint64_t> caller_ids_;
+  absl::btree_map<uint64_t, uint32_t> caller_ids_;  // With the user that opened each.
+  LockFences::UserIds writer_user_ids_;
+  LockFences::UserIds mapping_user_ids_;
   // By caller id, since its last SyncKind::kSync. All of `read_write_caller_ids_` share those of
   // kMappingCallerId and kDirtyPageCallerId.
   absl::btree_map<uint64_t, UnsyncedRanges> unsynced_ranges_;

@@ -29,8 +29,11 @@ RangeList FileWriter::Change::get_file_ranges() const {
 }
 
 FileWriter::Caller FileWriter::add_caller(Credentials credentials, bool is_read_write) {
-  caller_ids_.insert(++last_caller_id_);
-  if (is_read_write) read_write_caller_ids_.insert(last_caller_id_);
+  caller_ids_.emplace(++last_caller_id_, credentials.user_id);
+  if (is_read_write) {
+    read_write_caller_ids_.insert(last_caller_id_);
+    insert_user_id(mapping_user_ids_, credentials.user_id);
+  }
   if (unreported_.is_pending()) unreported_.later_caller_ids.insert(last_caller_id_);
   // A process that joins the users of a shared mapping relies on their stores.
   if (is_read_write && !discarded_store_ranges_.empty()) uninformed_caller_ids_.insert(last_caller_id_);
@@ -48,6 +51,15 @@ void FileWriter::remove_caller(const Caller& caller) {
   }
   accept_discarded_stores(caller);
   flag_removed_callers();
+}
+
+void FileWriter::add_caller_user(Caller& caller, uint32_t user_id) {
+  insert_user_id(caller.user_ids, user_id);
+  if (read_write_caller_ids_.contains(caller.id)) insert_user_id(mapping_user_ids_, user_id);
+}
+
+bool FileWriter::has_caller(uint32_t user_id) const {
+  return std::ranges::count(caller_ids_ | std::views::values, user_id) > 0;
 }
 
 bool FileWriter::has_unreported_failure(const Caller& caller) const {

@@ -83,6 +83,8 @@ class OpenFile {
 
   // Later writes are committed with `credentials`, which decide whether the file keeps its set-id bits.
   void set_writer_credentials(Credentials credentials);
+  // The handle's later writes also depend on the locks of `user_id`.
+  void add_writer_user(uint32_t user_id);
   // Waits only while the client's write buffer is full. Slices of 16 KiB or more are kept until they are
   // committed, so they should not pin a much larger allocation. Smaller ones are copied before it returns.
   Task<Status> write(uint64_t offset, ByteChain data, WriteSource source = WriteSource::kCall);

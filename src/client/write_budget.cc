@@ -1,5 +1,6 @@
 #include "client/write_budget.h"
 
+#include <algorithm>
 #include <atomic>
 
 namespace ridge {
@@ -15,6 +16,7 @@ WriteBudget::Account::~Account() {
   mark_flushing();
   if (memory_bytes_ > 0) --buffer_count;
   budget_.used_bytes_ -= memory_bytes_;
+  user_->used_bytes -= memory_bytes_;
   budget_.space_released_.notify_all();
 }
 
@@ -22,7 +24,10 @@ void WriteBudget::Account::record_write(uint64_t memory_bytes) {
   if (memory_bytes_ == 0 && memory_bytes > 0) ++buffer_count;
   const uint64_t added_bytes = memory_bytes - std::exchange(memory_bytes_, memory_bytes);
   budget_.used_bytes_ += added_bytes;
-  budget_.idle_bytes_ += is_linked() ? added_bytes : memory_bytes;
+  user_->used_bytes += added_bytes;
+  const uint64_t added_idle_bytes = is_linked() ? added_bytes : memory_bytes;
+  budget_.idle_bytes_ += added_idle_bytes;
+  user_->idle_bytes += added_idle_bytes;
   unlink();
   budget_.idle_accounts_.push_back(*this);
 }
@@ -31,11 +36,44 @@ void WriteBudget::Account::mark_flushing() {
   if (!is_linked()) return;
   unlink();
   budget_.idle_bytes_ -= memory_bytes_;
+  user_->idle_bytes -= memory_bytes_;
 }
 
-Task<> WriteBudget::wait_for_space() {
-  const Semaphore::Permit permit = co_await admission_.acquire();
-  while (used_bytes_ > capacity_bytes_) co_await space_released_.wait();
+const std::shared_ptr<WriteBudget::User>& WriteBudget::find_or_add_user(uint32_t user_id) {
+  if (const auto entry = users_.find(user_id); entry != users_.end()) return entry->second;
+  std::erase_if(users_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  return users_[user_id] = std::make_shared<User>();
+}
+
+uint64_t WriteBudget::get_share_bytes() const {
+  return capacity_bytes_ - std::min(capacity_bytes_, used_bytes_ / 2);
+}
+
+bool WriteBudget::has_space(const User& user) const {
+  return used_bytes_ <= capacity_bytes_ || user.used_bytes <= get_share_bytes();
+}
+
+bool WriteBudget::is_exhausted(uint32_t user_id) {
+  const User& user = *find_or_add_user(user_id);
+  return !has_space(user) || user.admission.get_available_count() == 0;
+}
+
+Task<> WriteBudget::wait_for_space(uint32_t user_id) {
+  const std::shared_ptr<User> user = find_or_add_user(user_id);
+  const Semaphore::Permit permit = co_await user->admission.acquire();
+  while (!has_space(*user)) {
+    flush_user_excess(*user);
+    co_await space_released_.wait();
+  }
+}
+
+// The user then waits for flushes of its own.
+void WriteBudget::flush_user_excess(const User& user) {
+  while (user.used_bytes < used_bytes_ && user.idle_bytes > get_share_bytes() / 2) {
+    std::ranges::find_if(idle_accounts_, [&](const Account& account) {
+      return account.user_.get() == &user;
+    })->start_flush_();
+  }
 }
 
 void WriteBudget::flush_excess() {

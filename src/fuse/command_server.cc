@@ -143,7 +143,7 @@ bool CommandServer::is_server_address(const Address& address, Route route) const
          std::ranges::count(options_.meta_addresses, address) > 0;
 }
 
-// A command may act for the holder of any lock of the mount, so it is fenced like a system call.
+// A command may act for the holder of any lock of its user, so it is fenced like a system call.
 Task<Status> CommandServer::apply_restrictions(const ChannelState& channel, ForwardCallRequest& request) {
   if (request.method == ReadBlobRequest::kMethod)
     co_return co_await mount_caller_.check_fences(channel.peer.user_id);
@@ -160,7 +160,7 @@ Task<Status> CommandServer::apply_restrictions(const ChannelState& channel, Forw
   LockFences& fences = mount_caller_.get_lock_fences();
   RIDGE_CO_TRY(
       co_await fences.wait_for_inherited_holders(std::clamp(request.timeout, Duration{}, kMaxCallTimeout)));
-  co_return set_lock_fences(request.method, fences.list_fences(), request.message);
+  co_return set_lock_fences(request.method, fences.list_fences(channel.peer.user_id), request.message);
 }
 
 Task<Result<RelayedMessage>> CommandServer::forward_call(const ChannelState& channel,

@@ -1,9 +1,13 @@
 #include "fuse/proc_inspector.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 #include <iterator>
 #include <sstream>
@@ -90,6 +94,26 @@ bool ProcInspector::has_descriptor_table(pid_t thread_id) {
     if (line.starts_with("FDSize:")) return line != "FDSize:\t0";
   }
   return false;
+}
+
+std::optional<std::vector<InodeId>> ProcInspector::list_open_files(pid_t thread_id) {
+  std::vector<InodeId> inode_ids;
+  // The mount's own threads act for no lock holder.
+  if (::access(fmt::format("/proc/self/task/{}", thread_id).c_str(), F_OK) == 0) return inode_ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
+       !error && entry != end; entry.increment(error)) {
+    struct statx status{};
+    // With this flag the kernel sends no request.
+    if (::statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0) {
+      if (makedev(status.stx_dev_major, status.stx_dev_minor) == device_id_) inode_ids.emplace_back(InodeId{status.stx_ino});
+    } else if (errno == EACCES && ::readlink(entry->path().c_str(), std::array<char, 1>().data(), 1) < 0 && errno == EACCES) {
+      // The thread is hidden, and not only the file of another user's FUSE mount.
+      return std::nullopt;
+    }
+  }
+  if (error && !has_thread_ended(thread_id)) return std::nullopt;
+  return inode_ids;
 }
 
 Task<std::string> ProcInspector::read_job_id(pid_t thread_id) {

@@ -17,7 +17,8 @@ class ProcInspector final : public CallerInspector {
   explicit ProcInspector(ThreadPool& memory_threads) : memory_threads_(memory_threads) {}
 
   // Call it once the file system is mounted.
-  void set_device_id(dev_t device_id) { mount_table_.emplace(device_id); }
+  void set_device_id(dev_t device_id) {
+ device_id_ = device_id; mount_table_.emplace(device_id); }
 
   // A thread whose reply is delayed still sleeps, as if it had run since. `flush_replies` must wake it.
   void set_reply_flusher(std::function<void()> flush_replies) { flush_replies_ = std::move(flush_replies); }
@@ -52,6 +53,7 @@ class ProcInspector final : public CallerInspector {
   std::vector<uint32_t> read_supplementary_groups(pid_t thread_id) override;
   PendingSignals read_pending_signals(pid_t thread_id) override;
   bool has_descriptor_table(pid_t thread_id) override;
+  std::optional<std::vector<InodeId>> list_open_files(pid_t thread_id) override;
   Task<std::string> read_job_id(pid_t thread_id) override;
   bool has_thread_ended(pid_t thread_id) override;
 
@@ -61,6 +63,7 @@ class ProcInspector final : public CallerInspector {
   // reads must not occupy all threads of `caller_reader_`.
   Semaphore environment_reads_{4};
   CallerReader caller_reader_;
+  dev_t device_id_ = 0;
   std::optional<MountPointTable> mount_table_;
   std::function<void()> flush_replies_ = [] {};
 };

@@ -55,7 +55,9 @@ struct Inode {
   uint32_t xattr_list_size = 0;
   bool is_linkable = false;       // It was created without a name, and has not had one yet.
   InodeId former_directory_id{};  // Where a file without a name was created or last had one.
-  uint64_t size_at_unlink = 0;  // Of a file that has lost its last name. Quotas count only its later growth.
+  // The bytes of a file without a name that quotas omit: its size at an unlink at which only expired sessions
+  // had it open.
+  uint64_t size_at_unlink = 0;
   // The file's data_generation when it last gained readers. See get_mode_for_generation().
   // UINT64_MAX if another session had it open then, because any later commit may hold writes from before.
   Generation disclosed_generation = 0;
@@ -66,6 +68,9 @@ struct Inode {
   // It has no name and is not open, so only `trashed_links` keep it. For requests it no longer exists.
   bool is_trashed = false;
   std::vector<TrashCharge> trash_charges;  // Empty unless `is_trashed`.
+  // Both are zero before format version 6.
+  uint32_t charged_xattr_bytes = 0;     // The part of `xattr_total_size` that quotas count.
+  uint64_t trashed_metadata_bytes = 0;  // Its part of TrashShares. Zero unless `is_trashed`.
 };
 
 // Returns the directory of the first name, or `former_directory_id`. The root is its own parent.

@@ -36,6 +36,7 @@ enum class KeyPrefix : uint8_t {
 
 enum class ExtendedKey : uint8_t {
   kTrashedFile = 'A',
+  kTrashShare = 'B',
   kTrashEntry = 'D',
   kTrashExpiry = 'E',
   kLifecycleGroup = 'L',

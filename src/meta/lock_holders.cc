@@ -6,6 +6,30 @@
 #include "meta/shard.h"
 
 namespace ridge {
+namespace {
+
+bool is_fence_valid(const LockHolders::Record& record, const SessionFence& fence) {
+  if (fence.holder_id != record.holder_id || record.lost_file_count > 0 ||
+      fence.recovery_count > record.recovery_count ||
+      fence.recovery_count < record.recovery_count - record.user_recovery_count)
+    return false;
+  return std::ranges::none_of(record.user_losses, [&](const LockHolders::UserLoss& loss) {
+    return fence.user_id.value_or(loss.user_id) == loss.user_id &&
+           (loss.lost_file_count > 0 || fence.recovery_count < loss.recovery_count);
+  });
+}
+
+LockHolders::UserLoss& find_or_add_loss(LockHolders::Record& record, uint32_t user_id) {
+  const auto loss = std::ranges::find(record.user_losses, user_id, &LockHolders::UserLoss::user_id);
+  return loss != record.user_losses.end() ? *loss : record.user_losses.emplace_back(user_id);
+}
+
+}  // namespace
+
+bool LockHolders::Record::has_lost_locks() const {
+  return lost_file_count > 0 ||
+         std::ranges::any_of(user_losses, [](const UserLoss& loss) { return loss.lost_file_count > 0; });
+}
 
 LockHolders::LockHolders(Shard& shard) : shard_(shard) {
   const BackgroundTransaction transaction(shard_.get_leadership());
@@ -31,7 +55,7 @@ SessionFence LockHolders::get_fence(SessionId session_id) const {
 
 Status LockHolders::check_fence(const SessionFence& fence) const {
   const auto entry = records_.find(fence.session_id);
-  if (entry == records_.end() || entry->second.lost_file_count > 0 || fence != get_fence(fence.session_id))
+  if (entry == records_.end() || fence.shard_id != shard_.get_id() || !is_fence_valid(entry->second, fence))
     return make_lost_lock_error();
   return {};
 }
@@ -89,16 +113,28 @@ void LockHolders::erase_holder(Transaction& transaction, SessionId session_id) {
   renewal_times_.erase(session_id);
 }
 
-void LockHolders::add_lost_file(Transaction& transaction, SessionId session_id) {
-  ++records_.at(session_id).lost_file_count;
-  write_record(transaction, session_id);
-}
-
-void LockHolders::remove_lost_file(Transaction& transaction, SessionId session_id) {
+void LockHolders::replace_lost_file(Transaction& transaction, SessionId session_id, const UserSet& old_users,
+                                    const UserSet& new_users) {
+  if (old_users == new_users) return;
   Record& record = records_.at(session_id);
-  --record.lost_file_count;
-  // A delayed request from before the loss must stay invalid.
-  ++record.recovery_count;
+  for (const std::optional<uint32_t> user_id : new_users) {
+    if (!old_users.contains(user_id))
+      ++(user_id ? find_or_add_loss(record, *user_id).lost_file_count : record.lost_file_count);
+  }
+  for (const std::optional<uint32_t> user_id : old_users) {
+    if (new_users.contains(user_id)) continue;
+    // A delayed request from before the loss must stay invalid.
+    ++record.recovery_count;
+    if (user_id) {
+      UserLoss& loss = find_or_add_loss(record, *user_id);
+      --loss.lost_file_count;
+      loss.recovery_count = record.recovery_count;
+      ++record.user_recovery_count;
+    } else {
+      --record.lost_file_count;
+      record.user_recovery_count = 0;
+    }
+  }
   write_record(transaction, session_id);
 }
 

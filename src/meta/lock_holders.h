@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "protocol/session_messages.h"
 #include "replica/transaction.h"
@@ -13,15 +14,30 @@ class Shard;
 // another owner asks for them. It decides whether a SessionFence is valid (journal/415-fence-the-mount.md).
 class LockHolders {
  public:
+  // Values of HeldLock::user_id.
+  using UserSet = absl::btree_set<std::optional<uint32_t>>;
+
+  struct UserLoss {
+    uint32_t user_id = 0;
+    uint64_t lost_file_count = 0;
+    uint64_t recovery_count = 0;  // That of the Record, after this user's last recovery.
+  };
+
   struct Record {
+    bool has_lost_locks() const;
+
     uint64_t holder_id = 0;
     uint64_t recovery_count = 0;
-    uint64_t lost_file_count = 0;  // The files with a lost lock that its owner has not released.
+    // The files with a lost lock that has no user, and that its owner has not released.
+    uint64_t lost_file_count = 0;
     uint64_t creation_time_s = 0;
     MountIdentity mount;
     std::optional<uint32_t> key_user_id;  // Of a user key.
     std::optional<uint32_t> user_id;      // Of the lock owners, if all had the same.
     bool is_renewed_without_session = false;
+    // Both are for the locks with a user, since format version 6.
+    std::vector<UserLoss> user_losses;
+    uint64_t user_recovery_count = 0;  // Since the last recovery of a lock without a user.
   };
 
   // Reads the holders in a transaction of its own.
@@ -39,8 +55,9 @@ class LockHolders {
   // `record` is used if the session is no holder yet.
   void add_holder(Transaction& transaction, SessionId session_id, Record record);
   void erase_holder(Transaction& transaction, SessionId session_id);
-  void add_lost_file(Transaction& transaction, SessionId session_id);
-  void remove_lost_file(Transaction& transaction, SessionId session_id);
+  // The users of the session's lost locks on one file change from `old_users` to `new_users`.
+  void replace_lost_file(Transaction& transaction, SessionId session_id, const UserSet& old_users,
+                         const UserSet& new_users);
 
  private:
   void write_record(Transaction& transaction, SessionId session_id) const;

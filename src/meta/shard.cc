@@ -21,6 +21,17 @@ namespace {
 constexpr Duration kMaxIntentLockWait = 2s;
 constexpr Duration kMaxQuotaWait = 10s;
 
+// Tree jobs and lifecycle rules store them, and each of their steps sends them.
+Status check_credentials_size(const Credentials& credentials) {
+  const size_t group_count = credentials.supplementary_group_ids.size();
+  const LinuxCapabilities& capabilities = credentials.linux_capabilities;
+  const size_t range_count = std::max(capabilities.user_ids.size(), capabilities.group_ids.size());
+  if (group_count <= kMaxSupplementaryGroupCount && range_count <= kMaxMappedIdRangeCount) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the credentials have {} groups and {} mapped id ranges; the limits are {} and {}",
+                    group_count, range_count, kMaxSupplementaryGroupCount, kMaxMappedIdRangeCount);
+}
+
 }  // namespace
 
 Shard::Shard(Leadership& leadership, ClusterConnection& connection, const ShardOptions& options,
@@ -106,6 +117,7 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
                                                             ReplyBarrier* barrier) {
   release_range_leases(identity, header);
   if (!admission_status_) co_return admission_status_.error();
+  if (const Status status = check_credentials_size(header.credentials); !status) co_return status.error();
   Caller caller = make_caller(identity, header.credentials);
   Status precondition;
   if (caller.is_user_key && subject_id != InodeId{}) {
@@ -230,7 +242,7 @@ void Shard::flush_deferred_writes(Transaction& transaction) {
   for (const auto& hook : flush_hooks_) hook(transaction);
   inodes_.flush_deferred_writes(transaction);
   sessions_->flush_deferred_writes(transaction);
-  audit_log_.flush(transaction);
+  audit_log_.flush(transaction, get_map().format_version);
 }
 
 }  // namespace ridge

@@ -160,6 +160,8 @@ struct CreateRequest {
 
 struct RemoveReply {
   InodeId unnamed_inode_id{};  // The file that has lost its last name. Zero also if it is on another shard.
+  // The file may count in a quota until the caller's session reports its close. Since format version 6.
+  bool is_charged_until_close = false;
 };
 
 // A mutation: unlink(2), or rmdir(2) if `is_directory`.

@@ -32,6 +32,8 @@ struct SessionFence {
   SessionId session_id{};
   uint64_t holder_id = 0;  // Random. It changes if the shard has forgotten the session's locks.
   uint64_t recovery_count = 0;
+  // If set, the losses of other users' locks do not count. Since format version 6.
+  std::optional<uint32_t> user_id;
 
   auto operator<=>(const SessionFence&) const = default;
 };
@@ -69,6 +71,9 @@ struct PathStep {
 };
 
 inline constexpr size_t kMaxPathStepCount = 128;
+// The limits of Linux: NGROUPS_MAX, and the lines of a uid_map. A shard refuses larger Credentials.
+inline constexpr size_t kMaxSupplementaryGroupCount = 65536;
+inline constexpr size_t kMaxMappedIdRangeCount = 340;
 
 // The user that a request acts for. The default is root. With Role::kUser, the key's identity replaces it.
 struct Credentials {

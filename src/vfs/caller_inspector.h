@@ -150,6 +150,8 @@ class CallerInspector {
   virtual PendingSignals read_pending_signals(pid_t thread_id) = 0;
   // False if the thread closes its descriptors because it exits.
   virtual bool has_descriptor_table(pid_t thread_id) = 0;
+  // Returns the files of this mount for which the thread has a descriptor. A thread that has ended has none.
+  virtual std::optional<std::vector<InodeId>> list_open_files(pid_t thread_id) = 0;
   // Returns kJobVariable of the process's environment.
   virtual Task<std::string> read_job_id(pid_t thread_id) = 0;
 

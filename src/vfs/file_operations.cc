@@ -30,11 +30,10 @@ Task<Result<ByteChain>> read_fenced_pages(Request& request, OpenFile& file, Byte
   ShardCaller& caller = context.client.get_shard_caller();
   const LockFences& fences = caller.get_lock_fences();
   // The holder's mapping of a locked file shows the pages that any user reads.
-  const auto user_id =
-      fences.get_holder_id(file.get_inode_id()) == 0 ? std::optional(request.get_user_id()) : std::nullopt;
+  const InodeId locked_id = fences.get_holder_id(file.get_inode_id()) == 0 ? InodeId{} : file.get_inode_id();
   while (true) {
     const TimePoint deadline = get_time() + kFenceValidityPeriod;
-    RIDGE_CO_TRY(co_await caller.check_fences(user_id));
+    RIDGE_CO_TRY(co_await caller.check_fences(request.get_user_id(), locked_id));
     Result<ByteChain> data =
         co_await context.page_cache.read_pages(file, range, request.get_thread_id(), is_spliced);
     if (!data || !fences.has_fences() || get_time() < deadline) co_return data;
@@ -87,7 +86,8 @@ Task<Status> handle_read(Request& request, FileInfo info, uint64_t offset, size_
 Task<Status> prepare_change(Request& request, OpenFile& file) {
   // The save checks them too, but its failure discards the file's other buffered writes.
   if (ShardCaller& caller = request.get_client().get_shard_caller(); caller.get_lock_fences().has_fences())
-    RIDGE_CO_TRY(co_await request.run_until_abandoned(caller.check_fences()));
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(caller.check_fences(request.get_user_id(), file.get_inode_id())));
+  file.add_writer_user(request.get_user_id());
   co_return co_await clear_set_id_bits(request, file);
 }
 

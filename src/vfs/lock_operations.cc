@@ -15,16 +15,32 @@ Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id) {
   while (context.unlocking_inode_ids.contains(inode_id)) co_await context.unlock_finished.wait();
 }
 
+LockFences& get_lock_fences(MountContext& context) { return context.client.get_shard_caller().get_lock_fences(); }
+
+Task<> write_back_mappings(MountContext& context, std::function<bool(InodeId)> is_selected) {
+  TaskGroup write_backs;
+  for (const auto inode_ids = context.page_cache.get_mapped_inode_ids(); const InodeId inode_id : inode_ids) {
+    if (is_selected(inode_id)) write_backs.spawn(context.page_cache.write_back_pages(inode_id));
+  }
+  co_await write_backs.join();
+}
+
 // The next owner must read what this one wrote, and no change of a killed process may follow that owner's.
-Task<> finish_guarded_changes(MountContext& context) {
-  co_await context.unfinished_changes.wait_for_requests();
-  co_await save_all_changes(context);
+// Any process of a dependent user may act for the owner, on any file.
+Task<> finish_guarded_changes(MountContext& context, OpenFile& file, LockFences::UserIds lock_user_ids) {
+  const InodeId locked_id = file.get_inode_id();
+  const auto user_ids = get_lock_fences(context).list_dependent_users(locked_id, std::move(lock_user_ids));
+  for (const uint32_t user_id : user_ids) co_await context.unfinished_changes.wait_for_requests(user_id);
+  co_await write_back_mappings(context, [&](InodeId inode_id) {
+    return inode_id == locked_id || context.client.may_have_mapped_stores(inode_id, user_ids);
+  });
+  co_await context.client.flush_user_files(user_ids, locked_id);
 }
 
 // Each way of giving up a lock runs its `release` through this function. It runs even if the save fails.
-Task<Status> save_and_release(MountContext& context, OpenFile& file, Task<Status> release,
+Task<Status> save_and_release(MountContext& context, OpenFile& file, LockFences::UserIds lock_user_ids, Task<Status> release,
                               Status& save_status) {
-  co_await finish_guarded_changes(context);
+  co_await finish_guarded_changes(context, file, std::move(lock_user_ids));
   save_status = co_await file.sync_without_report();
   co_return co_await release;
 }
@@ -45,8 +61,9 @@ Task<> prepare_lock(Request& request, OpenFile& file) {
   const InodeId inode_id = file.get_inode_id();
   co_await wait_for_lock_releases(context, inode_id);
   // The loss of the lock would discard these earlier writes too.
-  if (!context.client.get_shard_caller().get_lock_fences().has_fences())
-    co_await with_timeout(kLockCheckTimeout, context.client.flush_all_files());
+  const uint32_t user_id = request.get_user_id();
+  if (get_lock_fences(context).list_fences(user_id).empty())
+    co_await with_timeout(kLockCheckTimeout, context.client.flush_user_files({user_id}, inode_id));
   // The kernel can reuse the owner id of a killed process, whose late unlock would release this lock.
   if (!request.is_abandoned()) co_await context.abandoned_requests.wait_for_requests(request.get_node_id());
 }
@@ -64,7 +81,7 @@ Task<Status> try_lock(Request& request, OpenFile& file, uint64_t handle_id, File
   // It cannot be undone, so only a fatal signal ends it.
   if (is_downgrade) request.mark_as_lock_change(/*is_lock_wait=*/false);
   Status save_status;
-  const Status status = co_await save_and_release(context, file, std::move(attempt), save_status);
+  const Status status = co_await save_and_release(context, file, context.locks.list_owner_users(file.get_inode_id(), lock), std::move(attempt), save_status);
   // An error of an upgrade would mean that the owner has no exclusive lock, so a later call reports the save.
   if (!is_downgrade) co_return status;
   co_return co_await report_save_failure(request, file, status ? save_status : status);
@@ -77,7 +94,7 @@ Task<Status> handle_unlock(Request& request, OpenFile& file, FileLock lock) {
   if (context.locks.get_held_mode(file.get_inode_id(), lock) == LockMode::kUnlocked) {
     save_status = co_await file.sync_without_report();
   } else {
-    unlock = save_and_release(context, file, std::move(unlock), save_status);
+    unlock = save_and_release(context, file, context.locks.list_owner_users(file.get_inode_id(), lock), std::move(unlock), save_status);
   }
   const Status status = co_await unlock;
   co_return co_await report_save_failure(request, file, status ? save_status : status);
@@ -123,8 +140,8 @@ class CloseAnnouncement {
 };
 
 // Linux interrupts no asynchronous write, and ends a process without waiting for those of io_uring.
-Task<> wait_for_owner_writes(MountContext& context, uint64_t owner_id) {
-  const RequestSet::Membership change = context.unfinished_changes.add_request();
+Task<> wait_for_owner_writes(MountContext& context, uint64_t owner_id, uint32_t user_id) {
+  const RequestSet::Membership change = context.unfinished_changes.add_request(user_id);
   const RequestSet::Membership writer = context.exiting_writers.add_request(owner_id);
   context.monitored_cache.notify_waiters();
   co_await context.running_writes.wait_for_requests(owner_id);
@@ -132,10 +149,11 @@ Task<> wait_for_owner_writes(MountContext& context, uint64_t owner_id) {
 
 // For a close(2) that may be the last of a description with locks. It does not wait for the RELEASE, so that
 // must find nothing to save.
-Task<> prepare_lock_release(MountContext& context, FileHandle& handle) {
-  co_await finish_guarded_changes(context);
+Task<> prepare_lock_release(MountContext& context, FileHandle& handle, uint64_t handle_id, uint32_t user_id) {
+  const InodeId inode_id = handle.leased_inode_id;
+  co_await finish_guarded_changes(context, handle.file, context.locks.list_handle_users(inode_id, handle_id));
   const auto status =
-      co_await with_timeout(kLockCheckTimeout, context.client.get_shard_caller().check_fences());
+      co_await with_timeout(kLockCheckTimeout, context.client.get_shard_caller().check_fences(user_id, inode_id));
   handle.may_have_lost_lock = status && status->has_error_code(ErrorCode::kIo);
 }
 
@@ -213,12 +231,8 @@ Task<Status> handle_getlk(Request& request, InodeId inode_id, FileLock lock) {
 
 }  // namespace
 
-// Any process of the mount may act for a lock's holder, on any file.
 Task<> save_all_changes(MountContext& context) {
-  TaskGroup write_backs;
-  for (const auto inode_ids = context.page_cache.get_mapped_inode_ids(); const InodeId inode_id : inode_ids)
-    write_backs.spawn(context.page_cache.write_back_pages(inode_id));
-  co_await write_backs.join();
+  co_await write_back_mappings(context, [](InodeId) { return true; });
   co_await context.client.flush_all_files();
 }
 
@@ -232,7 +246,7 @@ Task<Status> close_descriptor(Request& request, FileHandle& handle, uint64_t han
   };
   if (context.running_writes.has_request(owner_id) &&
       !context.inspector.has_descriptor_table(request.get_thread_id()))
-    context.background_tasks.spawn(wait_for_owner_writes(context, owner_id));
+    context.background_tasks.spawn(wait_for_owner_writes(context, owner_id, request.get_user_id()));
   CloseAnnouncement announcement(request, inode_id);
   TaskGroup early_announcement;
   // A killed process ends before its saves do.
@@ -243,7 +257,7 @@ Task<Status> close_descriptor(Request& request, FileHandle& handle, uint64_t han
   if (has_posix_lock()) {
     Status save_status;
     const Status unlock_status = co_await save_and_release(
-        context, handle.file, context.locks.unlock_range(inode_id, lock), save_status);
+        context, handle.file, context.locks.list_owner_users(inode_id, lock), context.locks.unlock_range(inode_id, lock), save_status);
     // The loss of the lock concerns only the writes that it has kept from being saved.
     if (status)
       status = unlock_status || unlock_status.has_error_code(ErrorCode::kIo) ? save_status : unlock_status;
@@ -251,7 +265,7 @@ Task<Status> close_descriptor(Request& request, FileHandle& handle, uint64_t han
     context.background_tasks.spawn(unlock_in_background(context.locks, inode_id, lock));
   }
   if (context.locks.has_other_holder(inode_id, handle_id, owner_id)) {
-    co_await prepare_lock_release(context, handle);
+    co_await prepare_lock_release(context, handle, handle_id, request.get_user_id());
     co_await announcement.send();
   }
   if (request.is_abandoned()) co_await early_announcement.join();
@@ -262,16 +276,18 @@ Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t 
   const InodeId inode_id = handle.file.get_inode_id();
   if (!context.locks.has_handle(inode_id, handle_id)) co_return;
   context.unlocking_inode_ids.insert(inode_id);
-  const bool may_end_fence = handle.may_have_lost_lock;
-  context.lost_lock_release_count += may_end_fence ? 1 : 0;
+  const LockFences::UserIds lock_user_ids = context.locks.list_handle_users(inode_id, handle_id);
+  LockFences::UserIds fenced_user_ids;
+  if (handle.may_have_lost_lock) fenced_user_ids = get_lock_fences(context).list_dependent_users(inode_id, lock_user_ids);
+  context.recovering_user_ids.insert(fenced_user_ids.begin(), fenced_user_ids.end());
   const absl::Cleanup finish_unlock = [&] {
-    context.lost_lock_release_count -= may_end_fence ? 1 : 0;
+    for (const uint32_t user_id : fenced_user_ids) context.recovering_user_ids.erase(context.recovering_user_ids.find(user_id));
     context.unlocking_inode_ids.erase(context.unlocking_inode_ids.find(inode_id));
     context.unlock_finished.notify_all();
   };
   Status save_status;  // A failed save flags the file.
   const Status status = co_await save_and_release(
-      context, handle.file, context.locks.unlock_handle(inode_id, handle_id), save_status);
+      context, handle.file, lock_user_ids, context.locks.unlock_handle(inode_id, handle_id), save_status);
   if (!status) spdlog::warn("the unlock of inode {} failed: {}", inode_id, status.error().message);
 }
 

@@ -65,6 +65,7 @@ Task<Status> LockTable::try_lock(InodeId inode_id, uint64_t handle_id, FileLock 
 
   const RangeList ranges = get_lock_ranges(lock);
   owner->ranges_by_handle.try_emplace(handle_id);
+  insert_user_id(owner->user_ids, user_id);
   Status status = co_await names_.set_lock(make_lock_credentials(user_id), inode_id, lock);
   if (status && acquisition_handler_) status = co_await acquisition_handler_(get_shard_id(inode_id));
   if (status && !is_abandoned()) {
@@ -157,6 +158,19 @@ bool LockTable::has_exclusive_flock(InodeId inode_id, uint64_t handle_id) const 
   });
 }
 
+LockFences::UserIds LockTable::list_owner_users(InodeId inode_id, const FileLock& lock) const {
+  const auto entry = owners_.find({inode_id, lock});
+  return entry == owners_.end() ? LockFences::UserIds() : entry->second.user_ids;
+}
+
+LockFences::UserIds LockTable::list_handle_users(InodeId inode_id, uint64_t handle_id) const {
+  LockFences::UserIds user_ids;
+  for (const OwnerKey& key : list_owners(inode_id, handle_id)) {
+    for (const uint32_t user_id : owners_.at(key).user_ids) insert_user_id(user_ids, user_id);
+  }
+  return user_ids;
+}
+
 std::vector<LockTable::OwnerKey> LockTable::list_owners(InodeId inode_id, uint64_t handle_id) const {
   std::vector<OwnerKey> keys;
   for (auto entry = owners_.lower_bound({inode_id, {}});
@@ -169,7 +183,7 @@ std::vector<LockTable::OwnerKey> LockTable::list_owners(InodeId inode_id, uint64
 Task<Status> LockTable::send_pending_releases(const OwnerReference& owner) {
   Status status;
   for (; !owner->pending_releases.empty(); owner->pending_releases.pop_front()) {
-    status = co_await names_.set_lock(make_lock_credentials(), owner.get_key().inode_id,
+    status = co_await names_.set_lock(make_lock_credentials(owner->user_ids.empty() ? 0 : owner->user_ids.back()), owner.get_key().inode_id,
                                       owner->pending_releases.front());
     if (!status && is_shard_outage(status.error().code)) {
       retry_tasks_.spawn(retry_pending_releases(owner.get_key()));

@@ -28,7 +28,7 @@ class LockTable {
 
   // A conflict is kWouldBlock. If `is_abandoned` returns true before the result is known, or the outcome
   // stays unknown, the owner's locks return to their earlier state. Do not cancel it.
-  // The loss of the lock fails the reads of `user_id`.
+  // The loss of the lock fences `user_id`.
   Task<Status> try_lock(InodeId inode_id, uint64_t handle_id, FileLock lock, uint32_t user_id,
                         std::function<bool()> is_abandoned);
   Task<Status> unlock_range(InodeId inode_id, FileLock lock);
@@ -47,6 +47,9 @@ class LockTable {
   // True if an owner other than the POSIX owner `owner_id` holds a lock through the handle.
   bool has_other_holder(InodeId inode_id, uint64_t handle_id, uint64_t owner_id) const;
   bool has_exclusive_flock(InodeId inode_id, uint64_t handle_id) const;
+  // These return the users that have requested the locks of the owner of `lock`, and of the handle's owners.
+  LockFences::UserIds list_owner_users(InodeId inode_id, const FileLock& lock) const;
+  LockFences::UserIds list_handle_users(InodeId inode_id, uint64_t handle_id) const;
 
  private:
   struct OwnerKey {
@@ -65,6 +68,7 @@ class LockTable {
     absl::btree_map<uint64_t, RangeList>
         ranges_by_handle;  // Disjoint. A failed request leaves an empty list.
     RangeList exclusive_ranges;
+    LockFences::UserIds user_ids;
     std::deque<FileLock> pending_releases;  // The unlocks and downgrades that the shard has not confirmed.
     bool is_retrying = false;
     bool is_relocked = false;  // The last successful flock found the lock already held by this owner.

@@ -20,6 +20,7 @@
 #include "vfs/kernel_leases.h"
 #include "vfs/link_count_tracker.h"
 #include "vfs/load_recorder.h"
+#include "vfs/lock_dependents.h"
 #include "vfs/lock_table.h"
 #include "vfs/lookup_opens.h"
 #include "vfs/monitored_kernel_cache.h"
@@ -167,13 +168,15 @@ struct MountContext {
   // The handlers that are still running although their callers have stopped waiting, by node.
   RequestSet abandoned_requests;
   RequestSet abandoned_file_changes;  // Those of them that change a file, by inode.
-  RequestSet unfinished_changes;      // The changes of callers that may have ended. Unlocks wait for them.
+  RequestSet unfinished_changes;      // Of callers that may have ended, by user. Unlocks wait for them.
   RequestSet running_writes;          // By lock owner.
   RequestSet exiting_writers;         // The lock owners whose writes are in `unfinished_changes`.
   RequestSet attribute_commits;       // The calls to a shard that can change a file's size, by inode.
   // The files whose locks a close is releasing.
   absl::btree_multiset<InodeId> unlocking_inode_ids;
-  size_t lost_lock_release_count = 0;  // Those of them with FileHandle::may_have_lost_lock.
+  // The dependent users of those of them with FileHandle::may_have_lost_lock.
+  absl::btree_multiset<uint32_t> recovering_user_ids;
+  LockDependents lock_dependents{client, inspector};
   Condition unlock_finished;
   // The files for which announce_close() is in effect.
   absl::btree_multiset<InodeId> closing_inode_ids;

@@ -244,7 +244,7 @@ Task<> Request::wait_until_abandoned() {
 Task<> Request::wait_for_lost_lock_releases() {
   constexpr Duration kReleaseTimeout = 2s;
   if (thread_id_ == 0 || context_.refresher.is_refresh_thread(thread_id_)) co_return;
-  for (const TimePoint deadline = get_time() + kReleaseTimeout; context_.lost_lock_release_count > 0;) {
+  for (const TimePoint deadline = get_time() + kReleaseTimeout; context_.recovering_user_ids.contains(user_id_);) {
     if (!co_await context_.unlock_finished.wait_until(deadline)) break;
   }
 }
@@ -256,13 +256,14 @@ Task<> Request::wait_for_admission(LimitClass limit_class) {
     // The kernel repeats a call only once after ESTALE, and the state for that repetition expires.
     if (payment && !is_retry() && !context_.refresher.is_refresh_thread(thread_id_)) {
       is_direct_read_ = limit_class == LimitClass::kTransfer;  // It may be one.
-      // The unlocks of all users wait for the writes of an exiting process.
+      // The user's unlocks wait for the writes of an exiting process.
       co_await context_.monitored_cache.wait_unless_stalled(
           std::move(*payment), [this] { return context_.exiting_writers.has_request(writer_id_); });
       is_direct_read_ = false;
     }
   }
-  if (context_.lost_lock_release_count > 0) co_await wait_for_lost_lock_releases();
+  context_.lock_dependents.record_request(thread_id_, user_id_);
+  if (context_.recovering_user_ids.contains(user_id_)) co_await wait_for_lost_lock_releases();
   if (const auto create = context_.pending_creates.find_running_create(InodeId{node_id_}))
     co_await create->finished.wait();
   kind_ = Kind::kChange;
@@ -280,7 +281,7 @@ Task<> Request::begin_file_change(InodeId inode_id) {
 
 void Request::register_abandoned_handler() {
   abandoned_request_ = context_.abandoned_requests.add_request(node_id_);
-  if (kind_ == Kind::kChange) unfinished_change_ = context_.unfinished_changes.add_request();
+  if (kind_ == Kind::kChange) unfinished_change_ = context_.unfinished_changes.add_request(user_id_);
   if (changed_file_id_)
     abandoned_file_change_ = context_.abandoned_file_changes.add_request(to_integer(*changed_file_id_));
 }

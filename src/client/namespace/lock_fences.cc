@@ -2,24 +2,78 @@
 
 #include <algorithm>
 
+#include "base/format_version.h"
 #include "base/simulation_hooks.h"
 
 namespace ridge {
 
-std::vector<SessionFence> LockFences::list_fences(std::optional<uint32_t> user_id) const {
-  std::vector<SessionFence> fences;
-  for (const auto& [key, file_count] : file_counts_) {
-    const SessionFence& fence = newest_fences_.at(key.first);
-    if ((!user_id || user_id == key.second) && (fences.empty() || fences.back() != fence))
-      fences.push_back(fence);
-  }
-  if (RIDGE_IS_BUG_PLANTED("inherited-lock-is-not-fenced")) return fences;
+bool LockFences::has_fence_on_shard(ShardId shard_id) const {
+  return inherited_holders_.contains(shard_id) ||
+         std::ranges::any_of(file_counts_, [&](const auto& entry) { return entry.first.holder.first == shard_id; });
+}
+
+SessionFence LockFences::restrict_to_user(SessionFence fence, uint32_t lock_user_id) const {
+  if (is_feature_enabled(Feature::kFormatVersion6, connection_.get_map()->format_version))
+    fence.user_id = lock_user_id;
+  return fence;
+}
+
+void LockFences::append_user_fences(uint32_t user_id, std::vector<SessionFence>& fences) const {
+  for (auto entry = file_counts_.lower_bound({user_id});
+       entry != file_counts_.end() && entry->first.user_id == user_id; ++entry)
+    fences.push_back(restrict_to_user(newest_fences_.at(entry->first.holder), entry->first.lock_user_id));
+  if (RIDGE_IS_BUG_PLANTED("inherited-lock-is-not-fenced")) return;
   for (const auto& [shard_id, holders] : inherited_holders_) {
     for (const LockHolder& holder : holders) {
-      if (!user_id || !holder.user_id || user_id == holder.user_id) fences.push_back(holder.fence);
+      if (holder.user_id.value_or(user_id) == user_id) fences.push_back(restrict_to_user(holder.fence, user_id));
     }
   }
+}
+
+std::vector<SessionFence> LockFences::list_fences(uint32_t user_id, InodeId inode_id) const {
+  std::vector<SessionFence> fences;
+  if (!has_fences()) return fences;
+  append_user_fences(user_id, fences);
+  for (const uint32_t writer_id : list_writers_(inode_id)) append_user_fences(writer_id, fences);
+  if (const auto file = files_.find(inode_id); file != files_.end()) {
+    for (const Dependency& dependency : file->second.dependencies)
+      fences.push_back(restrict_to_user(newest_fences_.at(dependency.holder), dependency.lock_user_id));
+  }
+  std::ranges::sort(fences);
+  fences.erase(std::ranges::unique(fences).begin(), fences.end());
   return fences;
+}
+
+bool LockFences::has_locks_of_other_users(uint32_t user_id) const {
+  return std::ranges::any_of(file_counts_, [&](const auto& entry) { return entry.first.lock_user_id != user_id; });
+}
+
+std::vector<InodeId> LockFences::list_locked_files() const {
+  std::vector<InodeId> inode_ids;
+  inode_ids.reserve(files_.size());
+  for (const auto& [inode_id, file] : files_) inode_ids.push_back(inode_id);
+  return inode_ids;
+}
+
+void LockFences::add_dependency(File& file, const Dependency& dependency) {
+  if (file.dependencies.insert(dependency).second) ++file_counts_[dependency];
+}
+
+void LockFences::add_dependent_user(InodeId inode_id, uint32_t user_id) {
+  const auto file = files_.find(inode_id);
+  if (file == files_.end()) return;
+  for (const auto dependencies = file->second.dependencies; const Dependency& dependency : dependencies)
+    add_dependency(file->second, {user_id, dependency.lock_user_id, dependency.holder});
+}
+
+LockFences::UserIds LockFences::list_dependent_users(InodeId inode_id, UserIds lock_user_ids) const {
+  const auto file = files_.find(inode_id);
+  if (file == files_.end()) return lock_user_ids;
+  UserIds user_ids = lock_user_ids;
+  for (const Dependency& dependency : file->second.dependencies) {
+    if (std::ranges::count(lock_user_ids, dependency.lock_user_id) > 0) insert_user_id(user_ids, dependency.user_id);
+  }
+  return user_ids;
 }
 
 uint64_t LockFences::get_holder_id(InodeId inode_id) const {
@@ -42,8 +96,7 @@ Status LockFences::record_acquisition(InodeId inode_id, const SetLockReply& repl
   record_fence(reply.fence);
   File& file = files_.try_emplace(inode_id, File{reply.fence.holder_id}).first->second;
   file.acquisition_count = ++acquisition_count_;
-  if (file.user_ids.insert(user_id).second)
-    ++file_counts_[{{get_shard_id(inode_id), file.holder_id}, user_id}];
+  add_dependency(file, {user_id, user_id, {get_shard_id(inode_id), file.holder_id}});
   // Two first acquisitions were concurrent, and the shard has forgotten the holder between them.
   if (file.holder_id != reply.fence.holder_id) return make_lost_lock_error();
   return {};
@@ -66,8 +119,8 @@ Status LockFences::record_release(InodeId inode_id, const SetLockReply& reply,
 void LockFences::remove_fence(InodeId inode_id) {
   const auto entry = files_.extract(inode_id);
   if (entry.empty()) return;
-  for (const uint32_t user_id : entry.mapped().user_ids) {
-    const auto count = file_counts_.find({{get_shard_id(inode_id), entry.mapped().holder_id}, user_id});
+  for (const Dependency& dependency : entry.mapped().dependencies) {
+    const auto count = file_counts_.find(dependency);
     if (--count->second == 0) file_counts_.erase(count);
   }
 }

@@ -2,20 +2,42 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 
+#include <functional>
+
+#include "cluster/connection.h"
 #include "protocol/namespace_messages.h"
 #include "runtime/synchronization.h"
 
 namespace ridge {
 
-// The locks on which this client's changes may depend. Each mutation carries the fences of all of them, so
-// the shards refuse it from the loss of a lock until its release. Buffered writes must therefore be saved
-// before each release.
+// The locks on which this client's changes may depend. A user depends on the locks that it has taken, and on
+// those of add_dependent_user(). Each mutation carries the fences of all locks on which its users depend, so
+// the shards refuse it from the loss of a lock until its release. The buffered writes of these users must
+// therefore be saved before each release.
 class LockFences {
  public:
-  bool has_fences() const { return !file_counts_.empty() || !inherited_holders_.empty(); }
-  // With `user_id`, only those of that user's locks.
-  std::vector<SessionFence> list_fences(std::optional<uint32_t> user_id = std::nullopt) const;
+  using UserIds = absl::InlinedVector<uint32_t, 2>;
+
+  // `connection` outlives it.
+  explicit LockFences(const ClusterConnection& connection) : connection_(connection) {}
+
+  bool has_fences() const { return !files_.empty() || !inherited_holders_.empty(); }
+  bool has_fence_on_shard(ShardId shard_id) const;
+  // Returns those for an access of `user_id`. With `inode_id`, it includes the locks on that file, and those
+  // of the users that `lister` returns for it.
+  std::vector<SessionFence> list_fences(uint32_t user_id, InodeId inode_id = {}) const;
+  // `lister` returns the users that have unsaved changes of a file.
+  void set_writer_lister(std::function<UserIds(InodeId)> lister) { list_writers_ = std::move(lister); }
+
+  bool has_locks_of_other_users(uint32_t user_id) const;
+  std::vector<InodeId> list_locked_files() const;
+  // Until the file has no lock, `user_id` depends on the locks that its present lock users have on its shard.
+  void add_dependent_user(InodeId inode_id, uint32_t user_id);
+  // Returns `lock_user_ids`, and the users that depend on their locks through the file.
+  UserIds list_dependent_users(InodeId inode_id, UserIds lock_user_ids) const;
+
   // For SetLockRequest::holder_id. Zero if the file has no lock.
   uint64_t get_holder_id(InodeId inode_id) const;
   uint64_t get_acquisition_count(InodeId inode_id) const;
@@ -37,21 +59,38 @@ class LockFences {
  private:
   using HolderKey = std::pair<ShardId, uint64_t>;
 
+  struct Dependency {
+    auto operator<=>(const Dependency&) const = default;
+
+    uint32_t user_id = 0;
+    uint32_t lock_user_id = 0;
+    HolderKey holder;
+  };
+
   struct File {
     uint64_t holder_id = 0;
     uint64_t acquisition_count = 0;  // `acquisition_count_` after the file's last acquisition.
-    absl::btree_set<uint32_t> user_ids;
+    absl::btree_set<Dependency> dependencies;
   };
 
   void record_fence(const SessionFence& fence);
+  void add_dependency(File& file, const Dependency& dependency);
+  SessionFence restrict_to_user(SessionFence fence, uint32_t lock_user_id) const;
+  void append_user_fences(uint32_t user_id, std::vector<SessionFence>& fences) const;
 
+  const ClusterConnection& connection_;
+  std::function<UserIds(InodeId)> list_writers_ = [](InodeId) { return UserIds(); };
   absl::btree_map<InodeId, File> files_;
-  absl::btree_map<std::pair<HolderKey, uint32_t>, size_t> file_counts_;  // Of `files_`, for each user.
+  absl::btree_map<Dependency, size_t> file_counts_;  // Of `files_`.
   absl::btree_map<HolderKey, SessionFence> newest_fences_;
   uint64_t acquisition_count_ = 0;
   absl::btree_map<ShardId, std::vector<LockHolder>> inherited_holders_;
   absl::btree_set<ShardId> unknown_shard_ids_;
   Condition inherited_holders_changed_;
 };
+
+inline void insert_user_id(LockFences::UserIds& user_ids, uint32_t user_id) {
+  if (std::ranges::count(user_ids, user_id) == 0) user_ids.push_back(user_id);
+}
 
 }  // namespace ridge

@@ -76,6 +76,9 @@ Task<Result<typename Request::Reply>> NamespaceClient::mutate_name(Request& requ
       request.header.name_set_id = leases_.add_to_name_set(request.new_directory_id, request.new_name);
     }
     auto reply = co_await caller_.send_mutation(shard_id, request);
+    if constexpr (std::same_as<typename Request::Reply, RemoveReply>) {
+      if (reply && reply->is_charged_until_close) caller_.record_charged_orphan(reply->unnamed_inode_id);
+    }
     convert_stale_directory_error(request, reply);
     directories_.erase_entry(request.directory_id, request.name);
     if (reply) scope.mark_as_applied();

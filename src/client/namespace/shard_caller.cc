@@ -78,10 +78,9 @@ bool ShardCaller::may_lose_session(ShardId shard_id) {
 }
 
 void ShardCaller::update_idle_state(const SessionReport& report, ShardSession& session) {
-  const auto is_on_shard = [&](const SessionFence& fence) { return fence.shard_id == report.shard_id; };
   if ((!report.open_inode_ids.empty() && !RIDGE_IS_BUG_PLANTED("idle-session-ignores-open-files")) ||
       !session.is_finished.empty() || session.new_opens.use_count() > 1 || !session.earlier_opens.expired() ||
-      session.unanswered_report_count > 0 || std::ranges::any_of(lock_fences_.list_fences(), is_on_shard))
+      session.unanswered_report_count > 0 || lock_fences_.has_fence_on_shard(report.shard_id))
     session.last_use_time = get_time();
   if (get_time() < session.last_use_time + kIdleTimeout) return;
   RIDGE_RECORD_BRANCH("keep-alives ended on an idle shard");
@@ -139,10 +138,10 @@ void ShardCaller::add_capabilities(InodeId inode_id, RequestHeader& header) cons
   header.lookup_capability = entry->second.lookup_capability;
 }
 
-Task<Status> ShardCaller::check_fences(std::optional<uint32_t> user_id) {
+Task<Status> ShardCaller::check_fences(uint32_t user_id, InodeId inode_id) {
   absl::erase_if(fence_confirmation_times_,
                  [](const auto& entry) { return get_time() >= entry.second + kFenceCacheTime; });
-  for (const SessionFence& fence : lock_fences_.list_fences(user_id)) {
+  for (const SessionFence& fence : lock_fences_.list_fences(user_id, inode_id)) {
     if (fence_confirmation_times_.contains(fence)) continue;
     const TimePoint start_time = get_time();
     RIDGE_CO_TRY(co_await connection_.call_shard(fence.shard_id, ConfirmFenceRequest{session_id_, fence}));
@@ -169,7 +168,17 @@ void ShardCaller::remove_open_reference(InodeId inode_id) {
   open_reference_counts_.erase(count);
   open_capabilities_.erase(inode_id);
   lock_fences_.remove_fence(inode_id);
-  if (open_orphan_ids_.erase(inode_id) == 0) return;
+  if (open_orphan_ids_.erase(inode_id) > 0) record_orphan_close(inode_id);
+}
+
+void ShardCaller::record_charged_orphan(InodeId inode_id) {
+  if (is_open(inode_id))
+    open_orphan_ids_.insert(inode_id);
+  else
+    record_orphan_close(inode_id);
+}
+
+void ShardCaller::record_orphan_close(InodeId inode_id) {
   ++get_shard_session(get_shard_id(inode_id)).closed_orphan_count;
   ++closed_orphan_count_;
   expedite_reports();

@@ -40,8 +40,8 @@ class ShardCaller {
     co_return co_await send_mutation(shard_id, request);
   }
 
-  // The same for a request that the caller keeps. If `is_fenced`, it fails with kIo while this client has a
-  // lost lock. `pending_open` is the request's result of begin_open().
+  // The same for a request that the caller keeps. If `is_fenced`, it fails with kIo while a lock of
+  // LockFences::list_fences() is lost. `pending_open` is the request's result of begin_open().
   template <RpcRequest Request>
   Task<Result<typename Request::Reply>> send_mutation(ShardId shard_id, Request& request,
                                                       bool is_fenced = true,
@@ -65,9 +65,9 @@ class ShardCaller {
     return connection_.call_shard(shard_id, request);
   }
 
-  // Returns kIo if this client has a lost lock. It asks the shards that have not answered in the last second.
-  // `user_id` is that of LockFences::list_fences().
-  Task<Status> check_fences(std::optional<uint32_t> user_id = std::nullopt);
+  // Returns kIo if a lock of LockFences::list_fences() is lost. It asks the shards that have not answered in
+  // the last second.
+  Task<Status> check_fences(uint32_t user_id, InodeId inode_id = {});
 
   // Each mutation notifies it. A request that a waiter then sends shares that mutation's log write.
   Condition& get_mutation_condition(ShardId shard_id) { return get_shard_session(shard_id).mutation_started; }
@@ -90,6 +90,8 @@ class ShardCaller {
   void record_capabilities(const InodeReply& reply);
   // If the file is open and has no name, its close is reported at once.
   void record_orphan(const Attributes& attributes);
+  // For RemoveReply::is_charged_until_close. The close is reported at once, now or when it happens.
+  void record_charged_orphan(InodeId inode_id);
   // Call it after an unlink. If the cluster needs the space, the shards learn sooner which files are closed.
   void expedite_close_reports();
   bool is_open(InodeId inode_id) const { return open_reference_counts_.contains(inode_id); }
@@ -213,7 +215,10 @@ class ShardCaller {
   Task<Result<typename Request::Reply>> attempt_mutation(ShardId shard_id, Request& request, bool is_fenced) {
     if (is_fenced && lock_fences_.has_unknown_holders())
       RIDGE_CO_TRY(co_await lock_fences_.wait_for_inherited_holders(kInheritanceTimeout));
-    request.header.lock_fences = is_fenced ? lock_fences_.list_fences() : std::vector<SessionFence>();
+    InodeId inode_id{};
+    if constexpr (requires { request.inode_id; }) inode_id = request.inode_id;
+    request.header.lock_fences = is_fenced ? lock_fences_.list_fences(request.header.credentials.user_id, inode_id)
+                                           : std::vector<SessionFence>();
     ShardSession& session = get_shard_session(shard_id);
     while (session.is_window_full()) co_await session.window_advanced.wait();
     session.mutation_started.notify_all();
@@ -247,6 +252,7 @@ class ShardCaller {
   Task<> send_overdue_releases();
   Task<> send_releases(ShardId shard_id);
   void record_orphan_change(const Attributes& attributes);
+  void record_orphan_close(InodeId inode_id);
   // Waits, for a few keep-alive intervals at most, until the shards know of the earlier closes of orphans.
   Task<> wait_for_orphan_releases();
   void expedite_reports();
@@ -274,7 +280,7 @@ class ShardCaller {
   uint64_t closed_orphan_count_ = 0;
   uint64_t released_orphan_count_ = 0;
   Condition orphans_released_;
-  LockFences lock_fences_;
+  LockFences lock_fences_{connection_};
   absl::btree_map<SessionFence, TimePoint> fence_confirmation_times_;
   int expedited_report_count_ = 0;
   Condition reports_expedited_;

@@ -165,6 +165,11 @@ Status check_change(Namespace& services, RequestContext& context, const Director
   return make_error(ErrorCode::kNotEmpty, "the directory is not empty");
 }
 
+// On a full metadata disk, a removal has to free space.
+bool has_trash_room(Namespace& services, const Inode& inode) {
+  return check_metadata_space(services.shard) && services.lifetime.get_trash().get_shares().has_room(inode.user_id);
+}
+
 void apply_change(Namespace& services, RequestContext& context, const DirectoryRemoval& removal) {
   Result<Inode> inode = services.shard.get_inodes().load(context.transaction, removal.directory_id);
   if (!inode || !inode->directory) return report_missing_directory(removal.directory_id);
@@ -172,7 +177,7 @@ void apply_change(Namespace& services, RequestContext& context, const DirectoryR
   if (std::optional<TrashOrder> order = removal.trash_order;
       order && get_shard_id(directory.id) == services.shard.get_id() && !directory.links.empty()) {
     order->retention = std::max(order->retention, directory.directory->trash_retention);
-    if (!check_metadata_space(services.shard)) order->retention = 0s;
+    if (!has_trash_room(services, directory)) order->retention = 0s;
     // The purger keeps an expired entry only if there are entries below it.
     if (order->retention > 0s || TrashTable::was_ever_enabled(context.transaction))
       services.lifetime.get_trash().add_entry(context, directory, directory.links.front(), *order);
@@ -223,8 +228,7 @@ void apply_link_change(Namespace& services, RequestContext& context, Inode& inod
   trash.release_inode(context.transaction, inode);
   if (position != links.end()) {
     position = links.erase(position);
-    // On a full metadata disk, a removal has to free space.
-    if (change.trash_order && check_metadata_space(services.shard))
+    if (change.trash_order && has_trash_room(services, inode))
       trash.add_entry(context, inode, *change.removed_link, *change.trash_order);
   }
   if (change.added_link) links.insert(position, *change.added_link);
@@ -241,7 +245,8 @@ void apply_link_change(Namespace& services, RequestContext& context, Inode& inod
   inode.change_time = context.now;
   if (links.empty()) {
     inode.former_directory_id = change.removed_link->directory_id;
-    inode.size_at_unlink = inode.contents.layout.size;
+    // A client that has crashed must not block the quota for its whole retention.
+    inode.size_at_unlink = services.lifetime.may_be_open_in_live_session(inode.id) ? 0 : inode.contents.layout.size;
     services.lifetime.release_unlinked(context.transaction, inode);
     return;
   }

@@ -1,5 +1,6 @@
 #include "meta/namespace/file_locks.h"
 
+#include "base/format_version.h"
 #include "base/simulation_hooks.h"
 #include "meta/lock_holders.h"
 #include "meta/namespace/lock_queue.h"
@@ -38,6 +39,12 @@ std::vector<HeldLock> load_lost_locks(Transaction& transaction, SessionId sessio
 
 std::optional<uint32_t> get_key_user_id(const Caller& caller) {
   return caller.is_user_key ? std::optional(caller.credentials.user_id) : std::nullopt;
+}
+
+LockHolders::UserSet list_lock_users(const std::vector<HeldLock>& locks) {
+  LockHolders::UserSet user_ids;
+  for (const HeldLock& held : locks) user_ids.insert(held.user_id);
+  return user_ids;
 }
 
 Status validate_lock(const FileLock& lock) {
@@ -100,9 +107,9 @@ std::vector<HeldLock> FileLocks::filter_live_locks(std::vector<HeldLock> locks) 
 void FileLocks::replace_lost_locks(Transaction& transaction, InodeId inode_id, SessionId session_id,
                                    const std::vector<HeldLock>& old_locks, std::vector<HeldLock> new_locks) {
   if (new_locks == old_locks) return;
-  if (old_locks.empty()) shard_.get_lock_holders().add_lost_file(transaction, session_id);
+  shard_.get_lock_holders().replace_lost_file(transaction, session_id, list_lock_users(old_locks),
+                                              list_lock_users(new_locks));
   if (new_locks.empty()) {
-    shard_.get_lock_holders().remove_lost_file(transaction, session_id);
     transaction.erase(make_lost_lock_key(session_id, inode_id));
   } else {
     transaction.put(make_lost_lock_key(session_id, inode_id), encode(LockRecord{std::move(new_locks)}));
@@ -128,7 +135,7 @@ void FileLocks::revoke_locks(Transaction& transaction, InodeId inode_id, std::ve
 bool FileLocks::holds_locks(SessionId session_id) const {
   const auto holder = holders_.lower_bound({session_id, InodeId{}});
   return (holder != holders_.end() && holder->first == session_id) ||
-         shard_.get_lock_holders().get_records().at(session_id).lost_file_count > 0;
+         shard_.get_lock_holders().get_records().at(session_id).has_lost_locks();
 }
 
 void FileLocks::limit_holder_count(Transaction& transaction) {
@@ -182,6 +189,9 @@ Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockR
   const std::vector<HeldLock> old_locks = load_locks(transaction, request.inode_id);
   std::vector<HeldLock> new_locks = old_locks;
   HeldLock change{context.session_id, request.lock};
+  if (!context.caller.is_user_key &&
+      is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version) )
+    change.user_id = request.header.credentials.user_id + (RIDGE_IS_BUG_PLANTED("lock-has-wrong-user") ? 1 : 0);
   const std::optional<FileLock> conflict = find_lock_conflict(filter_live_locks(old_locks), change);
   if (!conflict) {
     apply_lock(new_locks, change);

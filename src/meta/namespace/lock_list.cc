@@ -34,7 +34,10 @@ void apply_lock(std::vector<HeldLock>& locks, HeldLock request) {
     if (!has_same_owner(held, request) || held.lock.end_offset < begin_offset ||
         end_offset < held.lock.begin_offset) {
       result.push_back(held);
-    } else if (held.lock.mode == request.lock.mode) {
+      continue;
+    }
+    if (held.user_id != request.user_id) request.user_id.reset();
+    if (held.lock.mode == request.lock.mode) {
       request.lock.begin_offset = std::min(request.lock.begin_offset, held.lock.begin_offset);
       request.lock.end_offset = std::max(request.lock.end_offset, held.lock.end_offset);
     } else {

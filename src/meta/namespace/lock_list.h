@@ -12,6 +12,8 @@ namespace ridge {
 struct HeldLock {
   SessionId session_id{};
   FileLock lock;
+  // Who took it. Absent before format version 6, for a user key, and if several users did.
+  std::optional<uint32_t> user_id;
 
   bool operator==(const HeldLock&) const = default;
 };

@@ -138,6 +138,7 @@ std::vector<std::string> Partitioner::plan_partitions(Plan& plan, Inode& directo
   copy.links.clear();
   copy.xattr_list_size = 0;
   copy.xattr_total_size = 0;
+  copy.charged_xattr_bytes = 0;
   std::vector<DirectoryCreation> partitions(
       partition_count,
       DirectoryCreation{.inode = copy,

@@ -1,8 +1,13 @@
+#include "base/format_version.h"
 #include "meta/namespace/operations.h"
+#include "meta/quota/quota_enforcer.h"
 #include "meta/records.h"
 
 namespace ridge {
 namespace {
+
+// Of one inode. The limit on files bounds these.
+constexpr size_t kUnchargedXattrBytes = 4 * kKiB;
 
 std::string make_xattr_key(InodeId inode_id, std::string_view name = {}) {
   return make_key(KeyPrefix::kXattr, inode_id, name);
@@ -84,6 +89,14 @@ Result<EmptyReply> set_xattr(Shard& shard, RequestContext& context, const SetXat
                       inode.id, kMaxXattrListSize, kMaxXattrTotalSize);
   }
   if (total_size > inode.xattr_total_size) RIDGE_TRY(check_metadata_space(shard));
+  if (is_feature_enabled(Feature::kFormatVersion6, shard.get_map().format_version)) {
+    const size_t charged_bytes = total_size - std::min(total_size, kUnchargedXattrBytes);
+    if (total_size > inode.xattr_total_size && charged_bytes > inode.charged_xattr_bytes && inode.id != kRootInode) {
+      const uint64_t growth = charged_bytes - inode.charged_xattr_bytes;
+      RIDGE_TRY(shard.get_quotas().check_inode_growth(context.transaction, inode, {.byte_count = growth, .stored_bytes = growth}));
+    }
+    inode.charged_xattr_bytes = static_cast<uint32_t>(charged_bytes);
+  }
   if (request.value) {
     context.transaction.put(std::move(key), *request.value);
   } else {

@@ -14,6 +14,14 @@ constexpr std::array kMembers = {&Usage::byte_count, &Usage::file_count, &Usage:
 constexpr Duration kMinReservationTime = 300ms;
 // A prepared removal may be about to free space. But it may also belong to the rename that caused the poll.
 constexpr Duration kMaxPreparedChangeWait = 100ms;
+// A client reports a close within two keep-alives, after the recall of its lease.
+constexpr Duration kMaxCloseReportWait = 2 * kKeepAliveInterval + 2s;
+constexpr Duration kMaxClosePollInterval = 500ms;
+
+// Also includes the charged extended attributes.
+uint64_t get_orphan_bytes(Usage usage) {
+  return usage.orphan_count > 0 ? usage.byte_count - usage.totals.logical_bytes : 0;
+}
 
 Usage get_maximum(Usage left, Usage right) {
   Usage maximum = left.get_saturated_counts();
@@ -116,14 +124,16 @@ Status QuotaEnforcer::check_owner_growth(Transaction& transaction, const Inode& 
 
 Status QuotaEnforcer::check_inode_growth(Transaction& transaction, const Inode& inode, Usage growth,
                                          const Inode* source) {
-  RIDGE_TRY(check_growth(transaction, get_parent_id(inode), growth,
-                         {source != nullptr ? get_parent_id(*source) : InodeId{}}));
-  return check_owner_growth(transaction, inode, growth, source);
+  Status status = check_growth(transaction, get_parent_id(inode), growth,
+                               {source != nullptr ? get_parent_id(*source) : InodeId{}});
+  if (status) status = check_owner_growth(transaction, inode, growth, source);
+  if (!status && inode.links.empty()) demand_->own_orphan_bytes = get_charge(inode).usage.byte_count;
+  return status;
 }
 
 Status QuotaEnforcer::check_mirrors(Transaction& transaction, const Inode& inode,
                                     std::span<const Mirror> mirrors) {
-  const Usage old_usage = get_charge(inode).usage;
+  const Usage old_usage = get_charge(inode).usage - Usage{.byte_count = inode.charged_xattr_bytes, .stored_bytes = inode.charged_xattr_bytes};
   const Usage growth = get_content_usage(mirrors, old_usage.byte_count) - old_usage;
   if (growth.stored_bytes_high < 0 || RIDGE_IS_BUG_PLANTED("new-mirrors-ignore-quota")) return {};
   return check_inode_growth(transaction, inode, {.stored_bytes = growth.get_saturated_counts().stored_bytes});
@@ -201,6 +211,10 @@ Task<Status> QuotaEnforcer::reserve_growth(QuotaKey key, Usage limit, Usage grow
   const TimePoint poll_time = get_time();
   RIDGE_CO_ASSIGN(const GetReservationRequest::Reply peers, co_await poll_peers(key, should_release));
   reservation.peer_usage = peers.usage;
+  const Usage total = usage + peers.usage;
+  if (const std::pair totals(total.orphan_count, get_orphan_bytes(total));
+      std::exchange(reservation.orphan_totals, totals) != totals)
+    reservation.orphan_change_time = get_time();
   if (should_release) reservation.poll_time = poll_time;
   const Usage available = get_maximum(limit, peers.reservation) - peers.reservation.get_saturated_counts();
   if (!is_within_bound(limit, usage, growth, available))
@@ -218,6 +232,30 @@ Task<Status> QuotaEnforcer::satisfy_demand(Demand demand) {
     RIDGE_CO_TRY(co_await tracker_.resolve_directories({demand.directory_id}));
     co_return {};
   }
+  const TimePoint deadline = get_time() + kMaxCloseReportWait;
+  for (Backoff backoff(20ms, kMaxClosePollInterval);; co_await backoff.wait()) {
+    const Status status = co_await reserve_demand(demand);
+    if (!status.has_error_code(ErrorCode::kQuotaExceeded) || !may_gain_room_from_closes(demand)) co_return status;
+    Reservation& reservation = reservations_[demand.key];
+    if (get_time() < std::min(deadline, reservation.orphan_change_time + kMaxCloseReportWait)) continue;
+    // The next growth polls, so that later files with the same totals are not taken for these.
+    reservation.granted = {};
+    co_return status;
+  }
+}
+
+bool QuotaEnforcer::may_gain_room_from_closes(const Demand& demand) {
+  const Usage* limit = tracker_.find_limit(demand.key);
+  const Usage usage = get_own_usage(*BackgroundTransaction(shard_.get_leadership()), demand.key) +
+                      reservations_[demand.key].peer_usage;
+  const uint64_t orphan_bytes = get_orphan_bytes(usage);
+  if (limit == nullptr || orphan_bytes <= demand.own_orphan_bytes) return false;
+  // The stored bytes of those files are not known.
+  const Usage remainder{.byte_count = usage.byte_count - (orphan_bytes - demand.own_orphan_bytes), .file_count = usage.file_count};
+  return is_within_bound(*limit, remainder, demand.growth, *limit);
+}
+
+Task<Status> QuotaEnforcer::reserve_demand(const Demand& demand) {
   const TimePoint start_time = get_time();
   Reservation& reservation = reservations_[demand.key];
   const Semaphore::Permit permit = co_await reservation.mutex.acquire();

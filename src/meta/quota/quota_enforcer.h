@@ -19,6 +19,7 @@ class QuotaEnforcer {
     InodeId directory_id{};
     QuotaKey key;
     Usage growth;
+    uint64_t own_orphan_bytes = 0;  // Of the file that grows, if it has no name.
   };
 
   explicit QuotaEnforcer(Shard& shard) : shard_(shard) {}
@@ -43,7 +44,8 @@ class QuotaEnforcer {
   // True if the last known usage of a quota of the file leaves no room for `byte_count`. It asks no shard.
   bool is_known_to_lack_room(Transaction& transaction, const Inode& inode, uint64_t byte_count);
   std::optional<Demand> take_demand() { return std::exchange(demand_, std::nullopt); }
-  // Returns kQuotaExceeded only if the usage that the shards reported after the call leaves no room.
+  // Returns kQuotaExceeded only if the usage that the shards reported after the call leaves no room. If
+  // files without a name take that room, it first waits for the reports that may close them.
   Task<Status> satisfy_demand(Demand demand);
 
   Task<Result<GetReservationRequest::Reply>> get_reservation(const Identity& identity,
@@ -60,6 +62,9 @@ class QuotaEnforcer {
     // The sum of the other shards' usage, and when they were last asked to release their reservations.
     Usage peer_usage;
     TimePoint poll_time = TimePoint::min();
+    // The number and the bytes of the files without a name at the last poll, and since when they are so.
+    std::pair<int64_t, uint64_t> orphan_totals;
+    TimePoint orphan_change_time;
     Semaphore mutex{1};
   };
 
@@ -69,6 +74,8 @@ class QuotaEnforcer {
   Usage get_granted(const Reservation& reservation) const;
   Task<Result<GetReservationRequest::Reply>> poll_peers(QuotaKey key, bool should_release);
   Task<Status> reserve_growth(QuotaKey key, Usage limit, Usage growth, bool should_release);
+  Task<Status> reserve_demand(const Demand& demand);
+  bool may_gain_room_from_closes(const Demand& demand);
 
   Shard& shard_;
   TreeTracker tracker_{shard_};

@@ -68,15 +68,16 @@ Charge get_charge(const Inode& inode) {
   const FileLayout& layout = inode.contents.layout;
   const bool is_orphan = inode.links.empty();
   const uint64_t byte_count = layout.size - (is_orphan ? std::min(layout.size, inode.size_at_unlink) : 0);
+  const Usage xattr_usage{.byte_count = inode.charged_xattr_bytes, .stored_bytes = inode.charged_xattr_bytes};
   Charge charge{.directory_id = is_orphan ? inode.former_directory_id : inode.links.front().directory_id,
                 .user_id = inode.user_id,
-                .usage = get_content_usage(layout.mirrors, byte_count),
+                .usage = get_content_usage(layout.mirrors, byte_count) + xattr_usage,
                 .group_id = inode.group_id};
   if (is_orphan) {
-    // Like its size at the unlink, the older bytes of its nosync mirrors do not count.
+    // The older bytes of its nosync mirrors do not count.
     auto mirrors = layout.mirrors;
     for (Mirror& mirror : mirrors) mirror.size = 0;
-    charge.usage = get_content_usage(mirrors, byte_count);
+    charge.usage = get_content_usage(mirrors, byte_count) + xattr_usage;
     charge.usage.orphan_count = 1;
     return charge;
   }

@@ -16,6 +16,10 @@ constexpr Duration kCheckInterval = 1s;
 constexpr Duration kIdleTrimInterval = 60s;
 // For the expiry of directories while a shard does not answer.
 constexpr Duration kExpiryRetryInterval = 30s;
+// The space of purged entries returns with a compaction. A full disk spares the smaller shares that long.
+constexpr Duration kCompactionDelay = 30s;
+// Between two batches that are purged before their expiry.
+constexpr Duration kEarlyPurgeInterval = 100ms;
 
 }  // namespace
 
@@ -39,11 +43,12 @@ Task<> TrashPurger::wait_for_first_entry() {
 
 Task<> TrashPurger::purge_expired_entries() {
   tasks_.spawn(request_trims());
+  tasks_.spawn(trim_largest_shares());
   // `previous` is the end of a full batch. The next one skips the directories that it had to keep.
   for (std::optional<TrashRecord> previous;;) {
     // Only expired entries are purged without a pause, because a disk's state follows a purge with a delay.
     const bool is_disk_full = !check_metadata_space(shard_);
-    co_await sleep_for(!previous ? kCheckInterval : is_disk_full ? 100ms : 0ms);
+    co_await sleep_for(!previous ? kCheckInterval : is_disk_full ? kEarlyPurgeInterval : 0ms);
     co_await shard_.wait_for_scan_turn();
     co_await shard_.get_leadership().wait_for_capacity();
     const std::optional<TrashRecord> start = std::exchange(previous, std::nullopt);
@@ -52,8 +57,9 @@ Task<> TrashPurger::purge_expired_entries() {
     {
       const BackgroundTransaction transaction(shard_.get_leadership());
       table_.save_retention_time(*transaction);
+      const bool should_keep_unexpired = check_metadata_space(shard_) || is_trim_effective();
       const WallTime end_time =
-          check_metadata_space(shard_) ? table_.read_retention_time(*transaction) : WallTime::max();
+          should_keep_unexpired ? table_.read_retention_time(*transaction) : WallTime::max();
       const std::vector<TrashRecord> records =
           TrashTable::list_expiring_entries(*transaction, end_time, kExpiryBatchSize, start);
       if (records.size() == kExpiryBatchSize) previous = records.back();
@@ -65,6 +71,51 @@ Task<> TrashPurger::purge_expired_entries() {
       }
     }
     if (!directory_ids.empty()) co_await purge_empty_directories(std::move(directory_ids));
+  }
+}
+
+Task<> TrashPurger::trim_largest_shares() {
+  while (true) {
+    const std::optional<uint64_t> target_bytes = table_.get_shares().find_trim_target();
+    const TimePoint start_time = get_time();
+    if (target_bytes) co_await trim_shares(*target_bytes);
+    const bool has_purged = last_trim_time_ >= start_time;
+    is_trim_stalled_ = target_bytes && !has_purged;
+    co_await sleep_for(has_purged ? kEarlyPurgeInterval : kCheckInterval);
+  }
+}
+
+bool TrashPurger::is_trim_effective() const {
+  return get_time() < last_trim_time_ + kCompactionDelay || (!is_trim_stalled_ && table_.get_shares().find_trim_target());
+}
+
+Task<> TrashPurger::trim_shares(uint64_t target_bytes) {
+  const TrashShares& shares = table_.get_shares();
+  for (std::optional<TrashRecord> previous; shares.find_trim_target();) {
+    co_await shard_.wait_for_scan_turn();
+    co_await shard_.get_leadership().wait_for_capacity();
+    if (services_.lifetime.may_lack_links()) co_return;
+    std::vector<TrashRecord> records;
+    std::vector<TrashEntryId> directory_ids;
+    bool has_selected_entry = false;
+    const uint64_t removal_count = shares.get_removal_count();
+    {
+      const BackgroundTransaction transaction(shard_.get_leadership());
+      records = TrashTable::list_expiring_entries(*transaction, WallTime::max(), kExpiryBatchSize, previous);
+      for (const TrashRecord& record : records) {
+        if (record.metadata_bytes == 0 || shares.get_bytes(record.owner_id) <= target_bytes) continue;
+        has_selected_entry = true;
+        if (record.directory)
+          directory_ids.push_back(record.id);
+        else
+          table_.purge_entry(*transaction, record);
+      }
+    }
+    if (!directory_ids.empty()) co_await purge_empty_directories(std::move(directory_ids));
+    if (has_selected_entry && shares.get_removal_count() > removal_count) last_trim_time_ = get_time();
+    if (records.size() < kExpiryBatchSize) co_return;
+    previous = records.back();
+    if (has_selected_entry) co_await sleep_for(kEarlyPurgeInterval);
   }
 }
 

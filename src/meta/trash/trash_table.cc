@@ -14,6 +14,9 @@ namespace ridge {
 namespace {
 
 constexpr uint64_t kPoolShareDivisor = 10;
+// Estimates for TrashShares. The first covers the keys of an entry and the fixed part of its inode.
+constexpr uint64_t kEntryRecordBytes = 384;
+constexpr uint64_t kChunkRecordBytes = 128;
 constexpr Duration kMinClockSaveInterval = 10s;
 constexpr Duration kMaxClockSaveInterval = 10min;
 constexpr size_t kSurveyPageSize = RIDGE_STEP_SIZE(SurveyTrashRequest::kMaxFileCount);
@@ -60,9 +63,11 @@ TrashEntryId get_entry_id(const Inode& inode, const TrashedLink& trashed) {
   return {trashed.link, trashed.deletion_time, inode.id};
 }
 
-void erase_record(Transaction& transaction, const TrashRecord& record) {
-  transaction.erase(make_record_key(record.id));
-  transaction.erase(make_expiry_key(record));
+// Returns the approximate size of the parts that a user can enlarge.
+uint64_t estimate_variable_bytes(const Inode& inode) {
+  const size_t acl_entry_count = inode.acl_entries.size() + (inode.default_acl ? inode.default_acl->entries.size() : 0);
+  return inode.xattr_total_size + inode.symlink_target.size() + acl_entry_count * sizeof(AclEntry) +
+         inode.contents.layout.chunk_counts.total * kChunkRecordBytes;
 }
 
 std::vector<TrashCharge> compute_charges(const FileLayout& layout) {
@@ -218,6 +223,20 @@ void TrashTable::put_record(Transaction& transaction, const TrashRecord& record)
   entry_added_.notify_all();
 }
 
+void TrashTable::erase_record(Transaction& transaction, const TrashRecord& record) {
+  transaction.erase(make_record_key(record.id));
+  transaction.erase(make_expiry_key(record));
+  shares_.remove_bytes(record.owner_id, record.metadata_bytes);
+}
+
+void TrashTable::add_to_share(TrashRecord& record, uint32_t owner_id) {
+  // The name is in two keys, the record and the inode.
+  record.metadata_bytes = shares_.add_bytes(
+      owner_id, kEntryRecordBytes + 4 * record.id.link.name.size() + encode(record.order.directory_permissions).size() +
+                    (record.directory ? estimate_variable_bytes(*record.directory) : 0));
+  if (record.metadata_bytes > 0) record.owner_id = owner_id;
+}
+
 void TrashTable::add_entry(RequestContext& context, Inode& inode, const Link& link, const TrashOrder& order) {
   TrashRecord record{{link, context.now, inode.id}, order};
   if (order.time != WallTime()) {
@@ -240,6 +259,7 @@ void TrashTable::add_entry(RequestContext& context, Inode& inode, const Link& li
     record.clock_offset = read_retention_time(context.transaction) - record.id.deletion_time;
     is_dirty_ = true;
   }
+  add_to_share(record, inode.user_id);
   put_record(context.transaction, record);
 }
 
@@ -260,8 +280,9 @@ void TrashTable::erase_entry(Transaction& transaction, const TrashRecord& record
 void TrashTable::replace_with_alias(Transaction& transaction, TrashRecord record, InodeId directory_id) {
   erase_record(transaction, record);
   erase_xattrs(transaction, record.directory.value());
-  record.directory->xattr_list_size = 0;
+  record.directory->xattr_list_size = record.directory->xattr_total_size = 0;
   record.id.link = {directory_id};
+  add_to_share(record, record.directory->user_id);
   put_record(transaction, record);
 }
 
@@ -283,6 +304,7 @@ bool TrashTable::retain_inode(Transaction& transaction, Inode& inode) {
     is_dirty_ = true;
   }
   inode.trash_charges = std::move(charges);
+  inode.trashed_metadata_bytes = shares_.add_bytes(inode.user_id, estimate_variable_bytes(inode));
   files_.set_trashed(inode, true);
   return true;
 }
@@ -293,6 +315,7 @@ void TrashTable::release_inode(Transaction& transaction, Inode& inode) {
     transaction.erase(make_age_key(charge.pool_id, inode.trashed_links.back().deletion_time, inode.id));
     remove_charge(charge);
   }
+  shares_.remove_bytes(inode.user_id, std::exchange(inode.trashed_metadata_bytes, 0));
   files_.set_trashed(inode, false);
 }
 

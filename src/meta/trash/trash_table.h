@@ -5,6 +5,7 @@
 #include "meta/namespace/peer_messages.h"
 #include "meta/shard.h"
 #include "meta/trash/retention_clock.h"
+#include "meta/trash/trash_shares.h"
 #include "protocol/trash_messages.h"
 
 namespace ridge {
@@ -22,6 +23,9 @@ struct TrashRecord {
   WallTime change_time;
   // The shard's RetentionClock at the removal, minus `id.deletion_time`. Zero before format version 6.
   Duration clock_offset{};
+  // The entry's part of TrashShares, without that of a file's inode. Both are zero before format version 6.
+  uint64_t metadata_bytes = 0;
+  uint32_t owner_id = 0;
 };
 
 // Both are by the shard's RetentionClock. The second returns when the entry is due for a purge.
@@ -36,7 +40,7 @@ std::string make_trash_position(std::string_view name);
 uint64_t get_trash_limit(const ClusterMap& map, PoolId pool_id);
 
 // The removed names of one shard's inodes, indexed by directory and by expiry, and the files that only the
-// trash keeps, indexed by pool and age. Only the byte count of each pool is in memory.
+// trash keeps, indexed by pool and age. Only the byte counts of each pool and owner are in memory.
 //
 // A method that takes an Inode changes it, and the caller stores or erases it.
 class TrashTable {
@@ -97,12 +101,15 @@ class TrashTable {
   std::vector<std::string> check_entry(Transaction& transaction, std::string_view value);
 
   const absl::btree_map<PoolId, uint64_t>& get_stored_bytes() const { return stored_bytes_; }
+  const TrashShares& get_shares() const { return shares_; }
   bool has_entries(Transaction& transaction) const;
   // Each new entry notifies it.
   Condition& get_entry_condition() { return entry_added_; }
 
  private:
   void put_record(Transaction& transaction, const TrashRecord& record);
+  void erase_record(Transaction& transaction, const TrashRecord& record);
+  void add_to_share(TrashRecord& record, uint32_t owner_id);
   void erase_entries(Transaction& transaction, Inode& inode, size_t count);
   void remove_charge(const TrashCharge& charge);
   void flush(Transaction& transaction);
@@ -113,6 +120,7 @@ class TrashTable {
   FileStore& files_;
   InodeLifetime& lifetime_;
   absl::btree_map<PoolId, uint64_t> stored_bytes_;  // Has no zeros.
+  TrashShares shares_{shard_};
   RetentionClock retention_clock_;
   WallTime stored_retention_time_;
   WallTime last_removal_time_;

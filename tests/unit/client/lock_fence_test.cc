@@ -80,7 +80,7 @@ SIMULATION_TEST_F(LockFencing, IdleHolderDoesNotProlongTheFenceOfALostLock) {
   cluster.get_host(leader_name).kill();
   cluster.start_node(leader_name);
   EXPECT_ERROR(co_await file.truncate(1), ErrorCode::kIo);
-  const std::vector<SessionFence> old_fences = client->get_shard_caller().get_lock_fences().list_fences();
+  const std::vector<SessionFence> old_fences = client->get_shard_caller().get_lock_fences().list_fences(root_user.user_id);
   EXPECT_ERROR(co_await set_lock(file, kFirstByteRelease), ErrorCode::kIo);
   EXPECT_OK(co_await file.truncate(1));
   EXPECT_ERROR(co_await client->get_connection().call_shard(old_fences.at(0).shard_id,
