@@ -73,6 +73,7 @@ struct FileHandle {
   bool is_synchronous = false;
   bool may_have_lost_lock = false;  // The mount had a lost lock at the last close of a descriptor.
   pid_t opening_thread_id = 0;
+  uint32_t opening_user_id = 0;
   InodeId leased_inode_id{};      // That of `file`.
   bool has_failed_write = false;  // True if a write has failed, and no truncation has followed.
   IncompleteAppend incomplete_append;

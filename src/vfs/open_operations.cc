@@ -24,6 +24,7 @@ void register_file(const Request& request, OpenFile file, const ContentLease& le
   const auto handle = std::make_shared<FileHandle>(std::move(file), (info.flags & O_DSYNC) != 0);
   handle->leased_inode_id = lease.inode_id;
   handle->opening_thread_id = request.get_thread_id();
+  handle->opening_user_id = request.get_user_id();
   info.handle_id = context.files.add(handle);
   info.should_keep_pages = context.page_cache.may_keep_pages(handle->file.get_inode_id());
   info.uses_direct_io = true;

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/format_version.h"
+#include "cluster/map_changes.h"
 #include "meta/records.h"
 
 namespace ridge {
