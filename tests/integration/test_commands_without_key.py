@@ -193,7 +193,12 @@ def test_lost_lock_fences_commands(host):
     other_root = host.cluster.mount()
     mount_pid, _ = find_mount_channels(host)
     with open(host.root / "lock", "w") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        # The lock fences the user who takes it, and root, who has opened the descriptor.
+        os.seteuid(USER_ID)
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        finally:
+            os.seteuid(0)
         host.run("rm", "run/b")
         with open(other_root / "lock") as next_lock_file:
             os.kill(mount_pid, signal.SIGSTOP)

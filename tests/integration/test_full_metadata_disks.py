@@ -9,6 +9,7 @@ import pytest
 from disk_images import move_to_disk_image, requires_loop_devices
 from harness import wait_until
 from known_issues import check_outcome, mark_known_issue
+from test_trash import list_trash
 
 LINK_COUNT = 500
 
@@ -43,6 +44,35 @@ def test_deleting_files_frees_a_full_metadata_disk(start_cluster, tmp_path, meta
         wait_until(lambda: not cluster.get_status()["low_space_meta_nodes"], "the space is free")
         wait_until(lambda: cluster.run("mkdir", "ridge:/new", exit_code=None).returncode == 0, "mkdir works")
         assert cluster.read_file("/saved") == b"saved contents"
+
+
+@pytest.mark.slow
+@requires_loop_devices
+def test_filling_metadata_disk_purges_the_largest_share_of_the_trash(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1, meta_count=1, has_trash=True)
+    cluster.run_local("kill", "meta-0")
+    disk = cluster.directory / "meta-0"
+    (disk / "reserve").unlink(missing_ok=True)
+    with move_to_disk_image(disk, tmp_path / "image", 400 << 20):
+        cluster.run_local("start", "meta-0")
+        path = cluster.mount() / "file"
+        cluster.write_file("/small", b"results")
+        cluster.run("rm", "ridge:/small")
+        for _ in range(24):
+            with open(path, "w") as file:
+                os.fchown(file.fileno(), 1001, 1001)
+                path.unlink()
+                for index in range(15):
+                    os.setxattr(file.fileno(), f"user.{index}", bytes(65536))
+        assert len(list_trash(cluster, "/file")) == 24
+        cluster.run_local("kill", "meta-0")
+        cluster.run_local("start", "meta-0")
+        space = os.statvfs(disk)
+        with open(disk / "filler", "wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, space.f_bavail * space.f_frsize - space.f_blocks * space.f_frsize * 3 // 8)
+        wait_until(lambda: len(list_trash(cluster, "/file")) <= 4, "the largest share is purged")
+        cluster.run("trash", "restore", "ridge:/small")
+        assert cluster.read_file("/small") == b"results"
 
 
 def fill_disk(disk):

@@ -1,5 +1,6 @@
 """Operations that change a tree's usage indirectly stay within its quota."""
 
+import contextlib
 import errno
 import os
 import tempfile
@@ -7,7 +8,6 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster, wait_until
-from known_issues import mark_known_issue
 from mount_support import PYTHON, expect_error, open_descriptor, run_program
 
 MIB = 1 << 20
@@ -77,7 +77,6 @@ def test_close_of_a_reader_frees_the_quota(start_cluster) -> None:
     (tree / "file").write_bytes(data)
 
 
-@mark_known_issue("a recalled lease counts its file as open until the lease's end", is_deterministic=False)
 def test_close_frees_the_quota_of_a_leased_file(start_cluster) -> None:
     cluster = start_cluster(storage_count=2)
     tree, other_tree = cluster.mount("-o", "leases"), cluster.mount()
@@ -87,11 +86,37 @@ def test_close_frees_the_quota_of_a_leased_file(start_cluster) -> None:
         (tree / "temporary").stat()
         (other_tree / "temporary").unlink()
         file.write(data)
-    try:
-        (tree / "file").write_bytes(data)
-    except OSError as error:
-        assert error.errno == errno.EDQUOT
-        pytest.fail("the closed file still counts toward the quota")
+    (tree / "file").write_bytes(data)
+
+
+@pytest.mark.parametrize("remover_index", [0, 1], ids=["same-mount", "other-mount"])
+def test_open_unlinked_files_count_towards_a_quota(
+        shared_cluster: Cluster, directories: tuple[Path, Path], tree: Path, remover_index: int) -> None:
+    data = b"x" * (LIMIT_BYTES // 2)
+    removed_path = directories[remover_index] / tree.name / "file"
+    with contextlib.ExitStack() as stack:
+        for _ in range(2):
+            descriptor = stack.enter_context(open_descriptor(tree / "file", os.O_WRONLY | os.O_CREAT))
+            os.write(descriptor, data)
+            os.fsync(descriptor)
+            removed_path.unlink()
+        assert get_used_bytes(shared_cluster, tree) == LIMIT_BYTES
+        with expect_error(errno.EDQUOT):
+            (tree / "file").write_bytes(data)
+    # The write waits for the report of the closes.
+    removed_path.write_bytes(data * 2)
+
+
+def test_extended_attributes_count_towards_a_quota(shared_cluster: Cluster, tree: Path) -> None:
+    create_sparse_file(tree / "file", LIMIT_BYTES - 100_000)
+    os.setxattr(tree / "file", "user.small", bytes(4000))
+    assert get_used_bytes(shared_cluster, tree) == LIMIT_BYTES - 100_000
+    os.setxattr(tree / "file", "user.first", bytes(60_000))
+    with expect_error(errno.EDQUOT):
+        os.setxattr(tree / "file", "user.second", bytes(60_000))
+    os.removexattr(tree / "file", "user.first")
+    assert get_used_bytes(shared_cluster, tree) == LIMIT_BYTES - 100_000
+    os.setxattr(tree / "file", "user.second", bytes(60_000))
 
 
 def test_split_is_charged_with_the_size_of_its_mirror(start_cluster) -> None:

@@ -44,7 +44,7 @@ class LockWorkload final : public Workload {
     while (true) {
       co_await sleep_for(get_random_duration(1s, 5s));
       // A lost lock fails the changes of all workloads until its release.
-      if ((co_await client.get_shard_caller().check_fences()).has_error_code(ErrorCode::kIo)) {
+      if ((co_await client.get_shard_caller().check_fences(/*user_id=*/0, inode_id_)).has_error_code(ErrorCode::kIo)) {
         std::ignore = co_await names.set_lock({}, shared_inode_id_, {.owner_id = lock.owner_id});
         std::ignore = co_await release_locks(client);
         std::ignore = co_await names.set_lock({}, shared_inode_id_,
@@ -123,9 +123,9 @@ class LockWorkload final : public Workload {
     EXPECT_EQ(owner_ids, expected_ids) << "wrong lock order";
   }
 
-  Task<Status> extend_guarded_file(NamespaceClient& names, uint64_t size) {
+  Task<Status> extend_guarded_file(NamespaceClient& names, uint64_t size, Credentials user = {}) {
     RIDGE_CO_TRY(
-        co_await names.set_attributes({}, guarded_inode_id_, {.size = size + 1, .is_extension_only = true}));
+        co_await names.set_attributes(user, guarded_inode_id_, {.size = size + 1, .is_extension_only = true}));
     EXPECT_TRUE(guarded_sizes_.insert(size).second)
         << "two lock holders: both extended the guarded file from " << size;
     co_return {};
@@ -151,14 +151,14 @@ class LockWorkload final : public Workload {
     co_return co_await extend_guarded_file(names, guarded.attributes.size + 1);
   }
 
-  Task<Status> increment_size(Client& client, OpenFile& file) {
+  Task<Status> increment_size(Client& client, OpenFile& file, Credentials user) {
     NamespaceClient& names = client.get_namespace();
     RIDGE_CO_ASSIGN(const InodeReply guarded, co_await names.get_inode({}, guarded_inode_id_));
     RIDGE_CO_ASSIGN(const InodeReply reply, co_await names.get_inode({}, inode_id_));
     const uint64_t size = reply.attributes.size;
     if (get_hooks().has_injected_fault && draw_boolean(expiry_probability_))
       co_await outlast_session(session_timeout_);
-    RIDGE_CO_TRY(co_await extend_guarded_file(names, guarded.attributes.size));
+    RIDGE_CO_TRY(co_await extend_guarded_file(names, guarded.attributes.size, user));
     WriteTracker tracker(file.get_inode_id());
     RIDGE_CO_TRY(co_await file.write(size, Bytes::copy_from("x")));
     RIDGE_CO_TRY(tracker.record_result(co_await file.sync()));
@@ -183,14 +183,16 @@ class LockWorkload final : public Workload {
     {
       const FileLock lock{.mode = LockMode::kExclusive, .owner_id = ++owner_count_};
       std::set<uint64_t>& owner_ids = finished_owner_ids_[client.get_shard_caller().get_session_id()];
+      // Root has the client's other locks, whose fences must not stand in for this one.
+      const Credentials user{.user_id = static_cast<uint32_t>(lock.owner_id % 2), .is_prechecked = true};
       const absl::Cleanup finish_owner = [&] { owner_ids.insert(lock.owner_id); };
       const std::optional<Status> status = co_await with_timeout(
-          300ms, client.get_namespace().set_lock({}, inode_id_, lock, draw_boolean(0.5)));
+          300ms, client.get_namespace().set_lock(user, inode_id_, lock, draw_boolean(0.5)));
       if (!status && draw_boolean(0.9))
         std::ignore =
             co_await client.get_namespace().wait_for_lock({}, inode_id_, {.owner_id = lock.owner_id});
       RIDGE_CO_TRY(status.value_or(Error{ErrorCode::kWouldBlock}));
-      RIDGE_CO_TRY(co_await increment_size(client, file));
+      RIDGE_CO_TRY(co_await increment_size(client, file, user));
     }
     co_return co_await release_locks(client);
   }

@@ -119,5 +119,26 @@ SIMULATION_TEST_F(Audit, DiscardsTheOldestRecordsOfAFullStreamOnly) {
               testing::ElementsAre(testing::Field(&AuditRecord::key_name, "admin")));
 }
 
+SIMULATION_TEST_F(Audit, KeepsTheRecordsOfOtherUsersAcrossACrash) {
+  CO_ASSERT_OK(co_await start());
+  EXPECT_ERROR(co_await other_user->get_connection().call_shard(kRootShard, ChangeServerRequest{"earlier"}),
+               ErrorCode::kPermissionDenied);
+  for (size_t round = 0; round < kAuditStreamCapacityBytes / kMiB + 4; ++round) {
+    std::vector<Task<Result<MapEpochReply>>> calls;
+    while (calls.size() < kMiB / kKiB)
+      calls.push_back(owner->get_connection().call_shard(kRootShard, ChangeServerRequest{std::string(kKiB, 'x')}));
+    co_await when_all(std::move(calls));
+    if (round != kAuditStreamCapacityBytes / kMiB) continue;
+    for (const std::string& name : cluster.get_meta_names()) {
+      cluster.get_host(name).crash();
+      cluster.start_node(name);
+    }
+  }
+  const std::vector<AuditRecord> records = co_await list_audit_records("server drain");
+  CO_ASSERT_GT(records.size(), kAuditStreamCapacityBytes / kKiB / 2);
+  EXPECT_LT(records.size() * kKiB, kAuditStreamCapacityBytes);
+  EXPECT_EQ(records.front().arguments, "earlier");
+}
+
 }  // namespace
 }  // namespace ridge
