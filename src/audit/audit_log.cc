@@ -47,7 +47,10 @@ void truncate_text(std::string& text) { text.resize(std::min(text.size(), kMaxTe
 class AuditLog::StreamWriter {
  public:
   StreamWriter(Transaction& transaction, AuditStream stream, ShareMap& shares)
-      : transaction_(transaction), stream_(stream), shares_(shares), header_(load_header(transaction, stream)) {}
+      : transaction_(transaction),
+        stream_(stream),
+        shares_(shares),
+        header_(load_header(transaction, stream)) {}
 
   static ShareMap load_shares(Transaction& transaction, AuditStream stream) {
     ShareMap shares;
@@ -78,8 +81,10 @@ class AuditLog::StreamWriter {
   // Discards the batches past `capacity_bytes`, and stores the header.
   void finish(uint64_t capacity_bytes) {
     while (header_.end_offset - header_.begin_offset - header_.discarded_share_bytes > capacity_bytes) {
-      const auto largest = std::ranges::max_element(shares_, {}, [](const auto& entry) { return entry.second.size_bytes; });
-      const uint64_t unassigned_bytes = header_.shares_offset.value_or(header_.end_offset) - header_.begin_offset;
+      const auto largest =
+          std::ranges::max_element(shares_, {}, [](const auto& entry) { return entry.second.size_bytes; });
+      const uint64_t unassigned_bytes =
+          header_.shares_offset.value_or(header_.end_offset) - header_.begin_offset;
       if (largest == shares_.end() || unassigned_bytes >= largest->second.size_bytes)
         header_.begin_offset += discard_batch(header_.begin_offset);
       else
@@ -89,11 +94,14 @@ class AuditLog::StreamWriter {
   }
 
  private:
-  std::string make_user_prefix(uint32_t user_id) const { return make_key(kKeyPrefix, kUserBatchKey, stream_, user_id); }
+  std::string make_user_prefix(uint32_t user_id) const {
+    return make_key(kKeyPrefix, kUserBatchKey, stream_, user_id);
+  }
 
   void store_share(uint32_t user_id) {
     std::string key = make_key(kKeyPrefix, kShareKey, stream_, user_id);
-    if (const Share& share = shares_.at(user_id); share.size_bytes > 0) return transaction_.put(std::move(key), encode(share));
+    if (const Share& share = shares_.at(user_id); share.size_bytes > 0)
+      return transaction_.put(std::move(key), encode(share));
     transaction_.erase(std::move(key));
     shares_.erase(user_id);
   }
@@ -169,8 +177,9 @@ void AuditLog::flush(Transaction& transaction, uint32_t format_version) {
     StreamWriter writer(transaction, stream, *shares);
     if (is_feature_enabled(Feature::kFormatVersion6, format_version)) writer.enable_shares();
     for (auto first = records.begin(); first != records.end();) {
-      const auto last = std::find_if(first, first + std::min(kMaxBatchRecordCount, records.end() - first),
-                                     [&](const AuditRecord& record) { return record.user_id != first->user_id; });
+      const auto last =
+          std::find_if(first, first + std::min(kMaxBatchRecordCount, records.end() - first),
+                       [&](const AuditRecord& record) { return record.user_id != first->user_id; });
       writer.append_batch({{std::move_iterator(first), std::move_iterator(last)}});
       first = last;
     }
@@ -184,8 +193,9 @@ Task<Result<ReadAuditLogReply>> AuditLog::read_page(const Identity& /*caller*/, 
     co_return make_error(ErrorCode::kInvalidArgument, "audit stream {} is unknown", request.stream);
   Transaction& transaction = leadership_.begin_transaction();
   const StreamHeader header = load_header(transaction, request.stream);
-  ReadAuditLogReply reply{.has_discarded_records = (request.offset < header.begin_offset || header.discarded_share_bytes > 0) &&
-                                                   header.newest_discarded_time >= request.first_time};
+  ReadAuditLogReply reply{.has_discarded_records =
+                              (request.offset < header.begin_offset || header.discarded_share_bytes > 0) &&
+                              header.newest_discarded_time >= request.first_time};
   const std::string prefix = make_key(kKeyPrefix, request.stream);
   uint64_t scanned_bytes = 0;
   transaction.scan(make_key(prefix, std::max(request.offset, header.begin_offset)), get_prefix_end(prefix),

@@ -44,7 +44,7 @@ class AuditLog {
   Leadership& leadership_;
   uint64_t stream_capacity_bytes_;
   std::array<std::vector<AuditRecord>, 2> pending_records_;  // By AuditStream.
-  std::array<std::optional<ShareMap>, 2> shares_;  // The same. Loaded at the first flush.
+  std::array<std::optional<ShareMap>, 2> shares_;            // The same. Loaded at the first flush.
 };
 
 }  // namespace ridge

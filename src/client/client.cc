@@ -387,7 +387,8 @@ Task<> Client::flush_all_files() {
 
 Task<> Client::flush_user_files(LockFences::UserIds user_ids, InodeId inode_id) {
   return implementation_->flush_files([user_ids = std::move(user_ids), inode_id](const FileWriter& writer) {
-    return writer.get_committed_attributes().inode_id == inode_id || has_common_user(writer.get_writer_user_ids(), user_ids);
+    return writer.get_committed_attributes().inode_id == inode_id ||
+           has_common_user(writer.get_writer_user_ids(), user_ids);
   });
 }
 

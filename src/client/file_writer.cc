@@ -75,8 +75,7 @@ FileWriter::~FileWriter() {
 }
 
 void FileWriter::record_writer(uint32_t user_id) {
-  if (!has_unsaved_changes() && recall_count_ <= finished_recall_count_)
-    writer_user_ids_.clear();
+  if (!has_unsaved_changes() && recall_count_ <= finished_recall_count_) writer_user_ids_.clear();
   insert_user_id(writer_user_ids_, user_id);
 }
 
@@ -125,7 +124,8 @@ void FileWriter::buffer_write(const Caller& caller, uint64_t offset, const ByteC
 Task<Status> FileWriter::append(const Caller& caller, ByteChain data, WriteSource source, bool is_continued) {
   if (data.empty()) co_return {};
   // The earlier parts may be what exhausts the budget.
-  if (!is_leased(source) && !is_append_incomplete()) co_await wait_for_buffer_space(caller.credentials.user_id);
+  if (!is_leased(source) && !is_append_incomplete())
+    co_await wait_for_buffer_space(caller.credentials.user_id);
   RIDGE_CO_TRY(report_failure(caller));
   record_writer(caller.credentials.user_id);
   if (!is_append_incomplete()) {
@@ -326,7 +326,8 @@ Task<Result<Attributes>> FileWriter::punch_hole(Credentials credentials, ByteRan
   Operation operation =
       bind_mutation(context_.caller, inode_id_,
                     PunchHoleRequest{.header = make_header(std::move(credentials)), .range = range});
-  return run_in_order(user_id, std::bind_front(&FileWriter::run_hole_punch, this, std::move(operation), range));
+  return run_in_order(user_id,
+                      std::bind_front(&FileWriter::run_hole_punch, this, std::move(operation), range));
 }
 
 Task<Result<Attributes>> FileWriter::begin_truncation(Credentials credentials) {

@@ -33,7 +33,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
     Credentials credentials;
     uint64_t id = 0;
     uint64_t initial_failure_count = 0;  // `failure_count_` when the handle was opened.
-    LockFences::UserIds user_ids;  // Those of add_caller_user().
+    LockFences::UserIds user_ids;        // Those of add_caller_user().
   };
 
   // What a read must put on top of the committed contents.

@@ -189,7 +189,9 @@ void OpenFile::set_writer_credentials(Credentials credentials) {
   handle_->caller.credentials = std::move(credentials);
 }
 
-void OpenFile::add_writer_user(uint32_t user_id) { handle_->writer->add_caller_user(handle_->caller, user_id); }
+void OpenFile::add_writer_user(uint32_t user_id) {
+  handle_->writer->add_caller_user(handle_->caller, user_id);
+}
 
 Task<Status> OpenFile::write(uint64_t offset, ByteChain data, WriteSource source) {
   RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
@@ -218,7 +220,9 @@ void OpenFile::set_lease_incarnation(uint64_t incarnation) {
   handle_->writer->set_lease_incarnation(incarnation);
 }
 
-Task<> OpenFile::wait_for_buffer_space() { return handle_->writer->wait_for_buffer_space(handle_->caller.credentials.user_id); }
+Task<> OpenFile::wait_for_buffer_space() {
+  return handle_->writer->wait_for_buffer_space(handle_->caller.credentials.user_id);
+}
 
 bool OpenFile::has_unleased_changes() const { return handle_->writer->has_unleased_changes(); }
 

@@ -106,8 +106,10 @@ std::optional<std::vector<InodeId>> ProcInspector::list_open_files(pid_t thread_
     struct statx status{};
     // With this flag the kernel sends no request.
     if (::statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0) {
-      if (makedev(status.stx_dev_major, status.stx_dev_minor) == device_id_) inode_ids.emplace_back(InodeId{status.stx_ino});
-    } else if (errno == EACCES && ::readlink(entry->path().c_str(), std::array<char, 1>().data(), 1) < 0 && errno == EACCES) {
+      if (makedev(status.stx_dev_major, status.stx_dev_minor) == device_id_)
+        inode_ids.emplace_back(InodeId{status.stx_ino});
+    } else if (errno == EACCES && ::readlink(entry->path().c_str(), std::array<char, 1>().data(), 1) < 0 &&
+               errno == EACCES) {
       // The thread is hidden, and not only the file of another user's FUSE mount.
       return std::nullopt;
     }

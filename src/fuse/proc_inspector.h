@@ -18,7 +18,9 @@ class ProcInspector final : public CallerInspector {
 
   // Call it once the file system is mounted.
   void set_device_id(dev_t device_id) {
- device_id_ = device_id; mount_table_.emplace(device_id); }
+    device_id_ = device_id;
+    mount_table_.emplace(device_id);
+  }
 
   // A thread whose reply is delayed still sleeps, as if it had run since. `flush_replies` must wake it.
   void set_reply_flusher(std::function<void()> flush_replies) { flush_replies_ = std::move(flush_replies); }

@@ -130,7 +130,9 @@ class RootService final : public LeaderService {
 #endif
   }
 
-  void flush_deferred_writes(Transaction& transaction) override { audit_log_.flush(transaction, state_.get_header().format_version); }
+  void flush_deferred_writes(Transaction& transaction) override {
+    audit_log_.flush(transaction, state_.get_header().format_version);
+  }
 
  private:
   template <typename Object, typename Request>

@@ -86,7 +86,8 @@ Task<Status> handle_read(Request& request, FileInfo info, uint64_t offset, size_
 Task<Status> prepare_change(Request& request, OpenFile& file) {
   // The save checks them too, but its failure discards the file's other buffered writes.
   if (ShardCaller& caller = request.get_client().get_shard_caller(); caller.get_lock_fences().has_fences())
-    RIDGE_CO_TRY(co_await request.run_until_abandoned(caller.check_fences(request.get_user_id(), file.get_inode_id())));
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(
+        caller.check_fences(request.get_user_id(), file.get_inode_id())));
   file.add_writer_user(request.get_user_id());
   co_return co_await clear_set_id_bits(request, file);
 }

@@ -16,7 +16,8 @@ void LockDependents::record_request(pid_t thread_id, uint32_t user_id) {
   if (inspection.user_id != user_id || get_time() >= inspection.expiry_time) {
     inspection = {user_id, get_time() + kInspectionInterval, inspector_.list_open_files(thread_id)};
     if (inode_ids)
-      std::erase_if(*inode_ids, [&](InodeId id) { return !client_.is_open_only_by_other_users(id, user_id); });
+      std::erase_if(*inode_ids,
+                    [&](InodeId id) { return !client_.is_open_only_by_other_users(id, user_id); });
   }
   for (const InodeId inode_id : inode_ids ? *inode_ids : fences.list_locked_files())
     fences.add_dependent_user(inode_id, user_id);

@@ -15,7 +15,9 @@ Task<> wait_for_lock_releases(MountContext& context, InodeId inode_id) {
   while (context.unlocking_inode_ids.contains(inode_id)) co_await context.unlock_finished.wait();
 }
 
-LockFences& get_lock_fences(MountContext& context) { return context.client.get_shard_caller().get_lock_fences(); }
+LockFences& get_lock_fences(MountContext& context) {
+  return context.client.get_shard_caller().get_lock_fences();
+}
 
 Task<> write_back_mappings(MountContext& context, std::function<bool(InodeId)> is_selected) {
   TaskGroup write_backs;
@@ -38,8 +40,8 @@ Task<> finish_guarded_changes(MountContext& context, OpenFile& file, LockFences:
 }
 
 // Each way of giving up a lock runs its `release` through this function. It runs even if the save fails.
-Task<Status> save_and_release(MountContext& context, OpenFile& file, LockFences::UserIds lock_user_ids, Task<Status> release,
-                              Status& save_status) {
+Task<Status> save_and_release(MountContext& context, OpenFile& file, LockFences::UserIds lock_user_ids,
+                              Task<Status> release, Status& save_status) {
   co_await finish_guarded_changes(context, file, std::move(lock_user_ids));
   save_status = co_await file.sync_without_report();
   co_return co_await release;
@@ -81,7 +83,9 @@ Task<Status> try_lock(Request& request, OpenFile& file, uint64_t handle_id, File
   // It cannot be undone, so only a fatal signal ends it.
   if (is_downgrade) request.mark_as_lock_change(/*is_lock_wait=*/false);
   Status save_status;
-  const Status status = co_await save_and_release(context, file, context.locks.list_owner_users(file.get_inode_id(), lock), std::move(attempt), save_status);
+  const Status status =
+      co_await save_and_release(context, file, context.locks.list_owner_users(file.get_inode_id(), lock),
+                                std::move(attempt), save_status);
   // An error of an upgrade would mean that the owner has no exclusive lock, so a later call reports the save.
   if (!is_downgrade) co_return status;
   co_return co_await report_save_failure(request, file, status ? save_status : status);
@@ -94,7 +98,8 @@ Task<Status> handle_unlock(Request& request, OpenFile& file, FileLock lock) {
   if (context.locks.get_held_mode(file.get_inode_id(), lock) == LockMode::kUnlocked) {
     save_status = co_await file.sync_without_report();
   } else {
-    unlock = save_and_release(context, file, context.locks.list_owner_users(file.get_inode_id(), lock), std::move(unlock), save_status);
+    unlock = save_and_release(context, file, context.locks.list_owner_users(file.get_inode_id(), lock),
+                              std::move(unlock), save_status);
   }
   const Status status = co_await unlock;
   co_return co_await report_save_failure(request, file, status ? save_status : status);
@@ -152,8 +157,8 @@ Task<> wait_for_owner_writes(MountContext& context, uint64_t owner_id, uint32_t 
 Task<> prepare_lock_release(MountContext& context, FileHandle& handle, uint64_t handle_id, uint32_t user_id) {
   const InodeId inode_id = handle.leased_inode_id;
   co_await finish_guarded_changes(context, handle.file, context.locks.list_handle_users(inode_id, handle_id));
-  const auto status =
-      co_await with_timeout(kLockCheckTimeout, context.client.get_shard_caller().check_fences(user_id, inode_id));
+  const auto status = co_await with_timeout(
+      kLockCheckTimeout, context.client.get_shard_caller().check_fences(user_id, inode_id));
   handle.may_have_lost_lock = status && status->has_error_code(ErrorCode::kIo);
 }
 
@@ -259,8 +264,9 @@ Task<Status> close_descriptor(Request& request, FileHandle& handle, uint64_t han
   request.mark_as_lock_change(/*is_lock_wait=*/false);
   if (has_posix_lock()) {
     Status save_status;
-    const Status unlock_status = co_await save_and_release(
-        context, handle.file, context.locks.list_owner_users(inode_id, lock), context.locks.unlock_range(inode_id, lock), save_status);
+    const Status unlock_status =
+        co_await save_and_release(context, handle.file, context.locks.list_owner_users(inode_id, lock),
+                                  context.locks.unlock_range(inode_id, lock), save_status);
     // The loss of the lock concerns only the writes that it has kept from being saved.
     if (status)
       status = unlock_status || unlock_status.has_error_code(ErrorCode::kIo) ? save_status : unlock_status;
@@ -281,10 +287,12 @@ Task<> release_handle_locks(MountContext& context, FileHandle& handle, uint64_t 
   context.unlocking_inode_ids.insert(inode_id);
   const LockFences::UserIds lock_user_ids = context.locks.list_handle_users(inode_id, handle_id);
   LockFences::UserIds fenced_user_ids;
-  if (handle.may_have_lost_lock) fenced_user_ids = get_lock_fences(context).list_dependent_users(inode_id, lock_user_ids);
+  if (handle.may_have_lost_lock)
+    fenced_user_ids = get_lock_fences(context).list_dependent_users(inode_id, lock_user_ids);
   context.recovering_user_ids.insert(fenced_user_ids.begin(), fenced_user_ids.end());
   const absl::Cleanup finish_unlock = [&] {
-    for (const uint32_t user_id : fenced_user_ids) context.recovering_user_ids.erase(context.recovering_user_ids.find(user_id));
+    for (const uint32_t user_id : fenced_user_ids)
+      context.recovering_user_ids.erase(context.recovering_user_ids.find(user_id));
     context.unlocking_inode_ids.erase(context.unlocking_inode_ids.find(inode_id));
     context.unlock_finished.notify_all();
   };

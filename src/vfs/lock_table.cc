@@ -183,8 +183,9 @@ std::vector<LockTable::OwnerKey> LockTable::list_owners(InodeId inode_id, uint64
 Task<Status> LockTable::send_pending_releases(const OwnerReference& owner) {
   Status status;
   for (; !owner->pending_releases.empty(); owner->pending_releases.pop_front()) {
-    status = co_await names_.set_lock(make_lock_credentials(owner->user_ids.empty() ? 0 : owner->user_ids.back()), owner.get_key().inode_id,
-                                      owner->pending_releases.front());
+    status =
+        co_await names_.set_lock(make_lock_credentials(owner->user_ids.empty() ? 0 : owner->user_ids.back()),
+                                 owner.get_key().inode_id, owner->pending_releases.front());
     if (!status && is_shard_outage(status.error().code)) {
       retry_tasks_.spawn(retry_pending_releases(owner.get_key()));
       break;

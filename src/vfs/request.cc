@@ -244,7 +244,8 @@ Task<> Request::wait_until_abandoned() {
 Task<> Request::wait_for_lost_lock_releases() {
   constexpr Duration kReleaseTimeout = 2s;
   if (thread_id_ == 0 || context_.refresher.is_refresh_thread(thread_id_)) co_return;
-  for (const TimePoint deadline = get_time() + kReleaseTimeout; context_.recovering_user_ids.contains(user_id_);) {
+  for (const TimePoint deadline = get_time() + kReleaseTimeout;
+       context_.recovering_user_ids.contains(user_id_);) {
     if (!co_await context_.unlock_finished.wait_until(deadline)) break;
   }
 }

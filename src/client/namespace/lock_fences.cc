@@ -8,8 +8,9 @@
 namespace ridge {
 
 bool LockFences::has_fence_on_shard(ShardId shard_id) const {
-  return inherited_holders_.contains(shard_id) ||
-         std::ranges::any_of(file_counts_, [&](const auto& entry) { return entry.first.holder.first == shard_id; });
+  return inherited_holders_.contains(shard_id) || std::ranges::any_of(file_counts_, [&](const auto& entry) {
+           return entry.first.holder.first == shard_id;
+         });
 }
 
 SessionFence LockFences::restrict_to_user(SessionFence fence, uint32_t lock_user_id) const {
@@ -25,7 +26,8 @@ void LockFences::append_user_fences(uint32_t user_id, std::vector<SessionFence>&
   if (RIDGE_IS_BUG_PLANTED("inherited-lock-is-not-fenced")) return;
   for (const auto& [shard_id, holders] : inherited_holders_) {
     for (const LockHolder& holder : holders) {
-      if (holder.user_id.value_or(user_id) == user_id) fences.push_back(restrict_to_user(holder.fence, user_id));
+      if (holder.user_id.value_or(user_id) == user_id)
+        fences.push_back(restrict_to_user(holder.fence, user_id));
     }
   }
 }
@@ -45,7 +47,8 @@ std::vector<SessionFence> LockFences::list_fences(uint32_t user_id, InodeId inod
 }
 
 bool LockFences::has_locks_of_other_users(uint32_t user_id) const {
-  return std::ranges::any_of(file_counts_, [&](const auto& entry) { return entry.first.lock_user_id != user_id; });
+  return std::ranges::any_of(file_counts_,
+                             [&](const auto& entry) { return entry.first.lock_user_id != user_id; });
 }
 
 std::vector<InodeId> LockFences::list_locked_files() const {
@@ -71,7 +74,8 @@ LockFences::UserIds LockFences::list_dependent_users(InodeId inode_id, UserIds l
   if (file == files_.end()) return lock_user_ids;
   UserIds user_ids = lock_user_ids;
   for (const Dependency& dependency : file->second.dependencies) {
-    if (std::ranges::count(lock_user_ids, dependency.lock_user_id) > 0) insert_user_id(user_ids, dependency.user_id);
+    if (std::ranges::count(lock_user_ids, dependency.lock_user_id) > 0)
+      insert_user_id(user_ids, dependency.user_id);
   }
   return user_ids;
 }

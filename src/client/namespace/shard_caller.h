@@ -217,8 +217,9 @@ class ShardCaller {
       RIDGE_CO_TRY(co_await lock_fences_.wait_for_inherited_holders(kInheritanceTimeout));
     InodeId inode_id{};
     if constexpr (requires { request.inode_id; }) inode_id = request.inode_id;
-    request.header.lock_fences = is_fenced ? lock_fences_.list_fences(request.header.credentials.user_id, inode_id)
-                                           : std::vector<SessionFence>();
+    request.header.lock_fences = is_fenced
+                                     ? lock_fences_.list_fences(request.header.credentials.user_id, inode_id)
+                                     : std::vector<SessionFence>();
     ShardSession& session = get_shard_session(shard_id);
     while (session.is_window_full()) co_await session.window_advanced.wait();
     session.mutation_started.notify_all();

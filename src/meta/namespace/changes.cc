@@ -167,7 +167,8 @@ Status check_change(Namespace& services, RequestContext& context, const Director
 
 // On a full metadata disk, a removal has to free space.
 bool has_trash_room(Namespace& services, const Inode& inode) {
-  return check_metadata_space(services.shard) && services.lifetime.get_trash().get_shares().has_room(inode.user_id);
+  return check_metadata_space(services.shard) &&
+         services.lifetime.get_trash().get_shares().has_room(inode.user_id);
 }
 
 void apply_change(Namespace& services, RequestContext& context, const DirectoryRemoval& removal) {
@@ -246,7 +247,8 @@ void apply_link_change(Namespace& services, RequestContext& context, Inode& inod
   if (links.empty()) {
     inode.former_directory_id = change.removed_link->directory_id;
     // A client that has crashed must not block the quota for its whole retention.
-    inode.size_at_unlink = services.lifetime.may_be_open_in_live_session(inode.id) ? 0 : inode.contents.layout.size;
+    inode.size_at_unlink =
+        services.lifetime.may_be_open_in_live_session(inode.id) ? 0 : inode.contents.layout.size;
     services.lifetime.release_unlinked(context.transaction, inode);
     return;
   }

@@ -190,8 +190,9 @@ Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockR
   std::vector<HeldLock> new_locks = old_locks;
   HeldLock change{context.session_id, request.lock};
   if (!context.caller.is_user_key &&
-      is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version) )
-    change.user_id = request.header.credentials.user_id + (RIDGE_IS_BUG_PLANTED("lock-has-wrong-user") ? 1 : 0);
+      is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version))
+    change.user_id =
+        request.header.credentials.user_id + (RIDGE_IS_BUG_PLANTED("lock-has-wrong-user") ? 1 : 0);
   const std::optional<FileLock> conflict = find_lock_conflict(filter_live_locks(old_locks), change);
   if (!conflict) {
     apply_lock(new_locks, change);

@@ -30,9 +30,10 @@ RemoveReply make_remove_reply(Namespace& services, Transaction& transaction, con
     if (!inode || inode->links.size() != 1) continue;
     Shard& shard = services.shard;
     const QuotaTable& table = shard.get_quotas().get_tracker().get_table();
-    return {inode->id, inode->contents.layout.size > 0 && (!table.quotas.empty() || !table.owner_quotas.empty()) &&
-                           shard.get_opens().has_open(inode->id, shard.get_leases().get_request_session_id()) &&
-                           is_feature_enabled(Feature::kFormatVersion6, shard.get_map().format_version)};
+    return {inode->id,
+            inode->contents.layout.size > 0 && (!table.quotas.empty() || !table.owner_quotas.empty()) &&
+                shard.get_opens().has_open(inode->id, shard.get_leases().get_request_session_id()) &&
+                is_feature_enabled(Feature::kFormatVersion6, shard.get_map().format_version)};
   }
   return {};
 }

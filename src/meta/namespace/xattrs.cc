@@ -91,9 +91,11 @@ Result<EmptyReply> set_xattr(Shard& shard, RequestContext& context, const SetXat
   if (total_size > inode.xattr_total_size) RIDGE_TRY(check_metadata_space(shard));
   if (is_feature_enabled(Feature::kFormatVersion6, shard.get_map().format_version)) {
     const size_t charged_bytes = total_size - std::min(total_size, kUnchargedXattrBytes);
-    if (total_size > inode.xattr_total_size && charged_bytes > inode.charged_xattr_bytes && inode.id != kRootInode) {
+    if (total_size > inode.xattr_total_size && charged_bytes > inode.charged_xattr_bytes &&
+        inode.id != kRootInode) {
       const uint64_t growth = charged_bytes - inode.charged_xattr_bytes;
-      RIDGE_TRY(shard.get_quotas().check_inode_growth(context.transaction, inode, {.byte_count = growth, .stored_bytes = growth}));
+      RIDGE_TRY(shard.get_quotas().check_inode_growth(context.transaction, inode,
+                                                      {.byte_count = growth, .stored_bytes = growth}));
     }
     inode.charged_xattr_bytes = static_cast<uint32_t>(charged_bytes);
   }

@@ -133,7 +133,8 @@ Status QuotaEnforcer::check_inode_growth(Transaction& transaction, const Inode& 
 
 Status QuotaEnforcer::check_mirrors(Transaction& transaction, const Inode& inode,
                                     std::span<const Mirror> mirrors) {
-  const Usage old_usage = get_charge(inode).usage - Usage{.byte_count = inode.charged_xattr_bytes, .stored_bytes = inode.charged_xattr_bytes};
+  const Usage old_usage = get_charge(inode).usage - Usage{.byte_count = inode.charged_xattr_bytes,
+                                                          .stored_bytes = inode.charged_xattr_bytes};
   const Usage growth = get_content_usage(mirrors, old_usage.byte_count) - old_usage;
   if (growth.stored_bytes_high < 0 || RIDGE_IS_BUG_PLANTED("new-mirrors-ignore-quota")) return {};
   return check_inode_growth(transaction, inode, {.stored_bytes = growth.get_saturated_counts().stored_bytes});
@@ -235,7 +236,8 @@ Task<Status> QuotaEnforcer::satisfy_demand(Demand demand) {
   const TimePoint deadline = get_time() + kMaxCloseReportWait;
   for (Backoff backoff(20ms, kMaxClosePollInterval);; co_await backoff.wait()) {
     const Status status = co_await reserve_demand(demand);
-    if (!status.has_error_code(ErrorCode::kQuotaExceeded) || !may_gain_room_from_closes(demand)) co_return status;
+    if (!status.has_error_code(ErrorCode::kQuotaExceeded) || !may_gain_room_from_closes(demand))
+      co_return status;
     Reservation& reservation = reservations_[demand.key];
     if (get_time() < std::min(deadline, reservation.orphan_change_time + kMaxCloseReportWait)) continue;
     // The next growth polls, so that later files with the same totals are not taken for these.
@@ -251,7 +253,8 @@ bool QuotaEnforcer::may_gain_room_from_closes(const Demand& demand) {
   const uint64_t orphan_bytes = get_orphan_bytes(usage);
   if (limit == nullptr || orphan_bytes <= demand.own_orphan_bytes) return false;
   // The stored bytes of those files are not known.
-  const Usage remainder{.byte_count = usage.byte_count - (orphan_bytes - demand.own_orphan_bytes), .file_count = usage.file_count};
+  const Usage remainder{.byte_count = usage.byte_count - (orphan_bytes - demand.own_orphan_bytes),
+                        .file_count = usage.file_count};
   return is_within_bound(*limit, remainder, demand.growth, *limit);
 }
 

@@ -237,7 +237,8 @@ Result<Inode> load_restorable_inode(Shard& shard, Transaction& transaction, cons
   } else if (!RIDGE_IS_BUG_PLANTED("trash-restore-ignores-quota")) {
     // A file that is still open counts already, except in the trees that it enters.
     const Charge old_charge = get_charge(inode);
-    RIDGE_TRY(shard.get_quotas().check_growth(transaction, link.directory_id, charge.usage, {old_charge.directory_id}));
+    RIDGE_TRY(shard.get_quotas().check_growth(transaction, link.directory_id, charge.usage,
+                                              {old_charge.directory_id}));
     RIDGE_TRY(shard.get_quotas().check_inode_growth(transaction, restored, charge.usage - old_charge.usage));
   }
   return inode;

@@ -86,7 +86,8 @@ Task<> TrashPurger::trim_largest_shares() {
 }
 
 bool TrashPurger::is_trim_effective() const {
-  return get_time() < last_trim_time_ + kCompactionDelay || (!is_trim_stalled_ && table_.get_shares().find_trim_target());
+  return get_time() < last_trim_time_ + kCompactionDelay ||
+         (!is_trim_stalled_ && table_.get_shares().find_trim_target());
 }
 
 Task<> TrashPurger::trim_shares(uint64_t target_bytes) {

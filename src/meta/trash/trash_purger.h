@@ -38,7 +38,7 @@ class TrashPurger {
   TrashTable& table_ = services_.lifetime.get_trash();
   TrashTrimmer trimmer_{shard_};
   TimePoint last_trim_time_ = TimePoint::min();  // When trim_shares() last purged an entry.
-  bool is_trim_stalled_ = false;  // Its last call has purged none.
+  bool is_trim_stalled_ = false;                 // Its last call has purged none.
   TaskGroup tasks_;
 };
 

@@ -30,13 +30,15 @@ bool is_disk_filling(const Shard& shard) {
 TrashShares::TrashShares(Shard& shard) : shard_(shard) {
   scan_prefix(*BackgroundTransaction(shard_.get_leadership()), make_share_prefix(),
               [this](std::string_view key, std::string_view value) {
-                byte_counts_[take_key_component<uint32_t>(key)] = decode_record<TrashShareRecord>(value).byte_count;
+                byte_counts_[take_key_component<uint32_t>(key)] =
+                    decode_record<TrashShareRecord>(value).byte_count;
               });
   shard_.add_flush_hook(std::bind_front(&TrashShares::flush, this));
 }
 
 uint64_t TrashShares::add_bytes(uint32_t user_id, uint64_t byte_count) {
-  if (byte_count == 0 || !is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version)) return 0;
+  if (byte_count == 0 || !is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version))
+    return 0;
   byte_counts_[user_id] += byte_count;
   dirty_user_ids_.insert(user_id);
   return byte_count;

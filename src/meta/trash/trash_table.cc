@@ -65,7 +65,8 @@ TrashEntryId get_entry_id(const Inode& inode, const TrashedLink& trashed) {
 
 // Returns the approximate size of the parts that a user can enlarge.
 uint64_t estimate_variable_bytes(const Inode& inode) {
-  const size_t acl_entry_count = inode.acl_entries.size() + (inode.default_acl ? inode.default_acl->entries.size() : 0);
+  const size_t acl_entry_count =
+      inode.acl_entries.size() + (inode.default_acl ? inode.default_acl->entries.size() : 0);
   return inode.xattr_total_size + inode.symlink_target.size() + acl_entry_count * sizeof(AclEntry) +
          inode.contents.layout.chunk_counts.total * kChunkRecordBytes;
 }
@@ -231,9 +232,10 @@ void TrashTable::erase_record(Transaction& transaction, const TrashRecord& recor
 
 void TrashTable::add_to_share(TrashRecord& record, uint32_t owner_id) {
   // The name is in two keys, the record and the inode.
-  record.metadata_bytes = shares_.add_bytes(
-      owner_id, kEntryRecordBytes + 4 * record.id.link.name.size() + encode(record.order.directory_permissions).size() +
-                    (record.directory ? estimate_variable_bytes(*record.directory) : 0));
+  record.metadata_bytes =
+      shares_.add_bytes(owner_id, kEntryRecordBytes + 4 * record.id.link.name.size() +
+                                      encode(record.order.directory_permissions).size() +
+                                      (record.directory ? estimate_variable_bytes(*record.directory) : 0));
   if (record.metadata_bytes > 0) record.owner_id = owner_id;
 }
 

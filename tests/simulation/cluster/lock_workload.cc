@@ -44,7 +44,8 @@ class LockWorkload final : public Workload {
     while (true) {
       co_await sleep_for(get_random_duration(1s, 5s));
       // A lost lock fails the changes of all workloads until its release.
-      if ((co_await client.get_shard_caller().check_fences(/*user_id=*/0, inode_id_)).has_error_code(ErrorCode::kIo)) {
+      if ((co_await client.get_shard_caller().check_fences(/*user_id=*/0, inode_id_))
+              .has_error_code(ErrorCode::kIo)) {
         std::ignore = co_await names.set_lock({}, shared_inode_id_, {.owner_id = lock.owner_id});
         std::ignore = co_await release_locks(client);
         std::ignore = co_await names.set_lock({}, shared_inode_id_,
@@ -124,8 +125,8 @@ class LockWorkload final : public Workload {
   }
 
   Task<Status> extend_guarded_file(NamespaceClient& names, uint64_t size, Credentials user = {}) {
-    RIDGE_CO_TRY(
-        co_await names.set_attributes(user, guarded_inode_id_, {.size = size + 1, .is_extension_only = true}));
+    RIDGE_CO_TRY(co_await names.set_attributes(user, guarded_inode_id_,
+                                               {.size = size + 1, .is_extension_only = true}));
     EXPECT_TRUE(guarded_sizes_.insert(size).second)
         << "two lock holders: both extended the guarded file from " << size;
     co_return {};

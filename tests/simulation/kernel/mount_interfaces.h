@@ -83,7 +83,9 @@ class SimulatedInspector final : public CallerInspector {
   }
   bool has_descriptor_table(pid_t thread_id) override { return !kernel_.connection.is_killed(thread_id); }
   // No simulated thread changes its user.
-  std::optional<std::vector<InodeId>> list_open_files(pid_t /*thread_id*/) override { return std::vector<InodeId>(); }
+  std::optional<std::vector<InodeId>> list_open_files(pid_t /*thread_id*/) override {
+    return std::vector<InodeId>();
+  }
   Task<std::string> read_job_id(pid_t /*thread_id*/) override { co_return ""; }
 
   bool has_thread_ended(pid_t thread_id) override { return !kernel_.threads.contains(thread_id); }

@@ -80,7 +80,8 @@ SIMULATION_TEST_F(LockFencing, IdleHolderDoesNotProlongTheFenceOfALostLock) {
   cluster.get_host(leader_name).kill();
   cluster.start_node(leader_name);
   EXPECT_ERROR(co_await file.truncate(1), ErrorCode::kIo);
-  const std::vector<SessionFence> old_fences = client->get_shard_caller().get_lock_fences().list_fences(root_user.user_id);
+  const std::vector<SessionFence> old_fences =
+      client->get_shard_caller().get_lock_fences().list_fences(root_user.user_id);
   EXPECT_ERROR(co_await set_lock(file, kFirstByteRelease), ErrorCode::kIo);
   EXPECT_OK(co_await file.truncate(1));
   EXPECT_ERROR(co_await client->get_connection().call_shard(old_fences.at(0).shard_id,
@@ -99,11 +100,13 @@ const Credentials kOtherUser{.user_id = 1001, .is_prechecked = true};
 
 SIMULATION_TEST_F(LockFencing, SparesAUserWithAnIntactLockOnTheSameShard) {
   CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
-  CO_ASSERT_ASSIGN(OpenFile other_file, co_await client->open_file(kOtherUser, in_root("b"), O_RDWR | O_CREAT));
+  CO_ASSERT_ASSIGN(OpenFile other_file,
+                   co_await client->open_file(kOtherUser, in_root("b"), O_RDWR | O_CREAT));
   const InodeId other_id = other_file.get_inode_id();
   CO_ASSERT_EQ(get_shard_id(other_id), get_shard_id(file.get_inode_id()));
   CO_ASSERT_OK(co_await client->get_namespace().set_lock(kOtherUser, other_id, kFirstByteLock));
-  const SessionFence other_fence = client->get_shard_caller().get_lock_fences().list_fences(kOtherUser.user_id).at(0);
+  const SessionFence other_fence =
+      client->get_shard_caller().get_lock_fences().list_fences(kOtherUser.user_id).at(0);
   CO_ASSERT_OK(co_await lose_locks(file));
 
   EXPECT_OK(co_await other_file.write(0, to_chain("saved")));
@@ -113,7 +116,8 @@ SIMULATION_TEST_F(LockFencing, SparesAUserWithAnIntactLockOnTheSameShard) {
   EXPECT_ERROR(co_await client->set_attributes(kOtherUser, file.get_inode_id(), {.size = 0}), ErrorCode::kIo);
   // The recovery of one user fails no request of another that is in flight.
   EXPECT_ERROR(co_await set_lock(file, kFirstByteRelease), ErrorCode::kIo);
-  EXPECT_OK(co_await client->get_connection().call_shard(other_fence.shard_id, ConfirmFenceRequest{.fence = other_fence}));
+  EXPECT_OK(co_await client->get_connection().call_shard(other_fence.shard_id,
+                                                         ConfirmFenceRequest{.fence = other_fence}));
   CO_ASSERT_OK(co_await lose_locks(other_file));
   EXPECT_ERROR(co_await client->put_file(kOtherUser, in_root("c"), to_chain("late")), ErrorCode::kIo);
   EXPECT_OK(co_await client->put_file(root_user, in_root("d"), to_chain("saved")));
@@ -121,7 +125,8 @@ SIMULATION_TEST_F(LockFencing, SparesAUserWithAnIntactLockOnTheSameShard) {
 
 SIMULATION_TEST_F(LockFencing, RefusesTheHoldersBytesInABufferOfAnotherUser) {
   CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
-  CO_ASSERT_ASSIGN(OpenFile other_log, co_await client->open_file(kOtherUser, in_root("b"), O_RDWR | O_CREAT));
+  CO_ASSERT_ASSIGN(OpenFile other_log,
+                   co_await client->open_file(kOtherUser, in_root("b"), O_RDWR | O_CREAT));
   CO_ASSERT_ASSIGN(OpenFile log, co_await client->open_file(root_user, in_root("b"), O_WRONLY));
   CO_ASSERT_OK(co_await other_log.write(0, to_chain("other")));
   CO_ASSERT_OK(co_await log.write(5, to_chain("late")));

@@ -16,10 +16,13 @@ class StalledBuffers {
   Task<uint64_t> fill_budget(uint32_t user_id) {
     uint64_t written_bytes = 0;
     for (; co_await with_timeout(1s, budget.wait_for_space(user_id)); written_bytes += kMiB) {
-      accounts.emplace_back(budget, user_id, [this, index = accounts.size()] {
-                accounts[index].mark_flushing();
-                ++flush_count;
-              }).record_write(kMiB);
+      accounts
+          .emplace_back(budget, user_id,
+                        [this, index = accounts.size()] {
+                          accounts[index].mark_flushing();
+                          ++flush_count;
+                        })
+          .record_write(kMiB);
       budget.flush_excess();
     }
     co_return written_bytes;

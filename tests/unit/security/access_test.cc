@@ -413,9 +413,11 @@ SIMULATION_TEST_F(SecurityFixture, CredentialsHaveTheSizeLimitsOfLinux) {
   Credentials credentials{.supplementary_group_ids = std::vector<uint32_t>(kMaxSupplementaryGroupCount, 1)};
   EXPECT_OK(co_await admin->get_namespace().set_attributes(credentials, private_id, {.mode = 0640}));
   credentials.supplementary_group_ids.push_back(1);
-  EXPECT_ERROR(co_await admin->get_namespace().set_attributes(credentials, private_id, {.mode = 0600}), ErrorCode::kInvalidArgument);
+  EXPECT_ERROR(co_await admin->get_namespace().set_attributes(credentials, private_id, {.mode = 0600}),
+               ErrorCode::kInvalidArgument);
   credentials = {.linux_capabilities = {.user_ids = std::vector<MappedIdRange>(kMaxMappedIdRangeCount + 1)}};
-  EXPECT_ERROR(co_await admin->get_namespace().set_attributes(credentials, private_id, {.mode = 0600}), ErrorCode::kInvalidArgument);
+  EXPECT_ERROR(co_await admin->get_namespace().set_attributes(credentials, private_id, {.mode = 0600}),
+               ErrorCode::kInvalidArgument);
 }
 
 }  // namespace

@@ -126,7 +126,8 @@ SIMULATION_TEST_F(Audit, KeepsTheRecordsOfOtherUsersAcrossACrash) {
   for (size_t round = 0; round < kAuditStreamCapacityBytes / kMiB + 4; ++round) {
     std::vector<Task<Result<MapEpochReply>>> calls;
     while (calls.size() < kMiB / kKiB)
-      calls.push_back(owner->get_connection().call_shard(kRootShard, ChangeServerRequest{std::string(kKiB, 'x')}));
+      calls.push_back(
+          owner->get_connection().call_shard(kRootShard, ChangeServerRequest{std::string(kKiB, 'x')}));
     co_await when_all(std::move(calls));
     if (round != kAuditStreamCapacityBytes / kMiB) continue;
     for (const std::string& name : cluster.get_meta_names()) {
