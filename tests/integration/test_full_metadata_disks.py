@@ -64,13 +64,13 @@ def test_filling_metadata_disk_purges_the_largest_share_of_the_trash(start_clust
                 path.unlink()
                 for index in range(15):
                     os.setxattr(file.fileno(), f"user.{index}", bytes(65536))
-        assert len(list_trash(cluster, "/file")) == 24
+        assert len(list_trash(cluster, "ridge:/file")) == 24
         cluster.run_local("kill", "meta-0")
         cluster.run_local("start", "meta-0")
         space = os.statvfs(disk)
         with open(disk / "filler", "wb") as filler:
             os.posix_fallocate(filler.fileno(), 0, space.f_bavail * space.f_frsize - space.f_blocks * space.f_frsize * 3 // 8)
-        wait_until(lambda: len(list_trash(cluster, "/file")) <= 4, "the largest share is purged")
+        wait_until(lambda: len(list_trash(cluster, "ridge:/file")) <= 4, "the largest share is purged")
         cluster.run("trash", "restore", "ridge:/small")
         assert cluster.read_file("/small") == b"results"
 

@@ -29,6 +29,12 @@ void convert_stale_directory_error(const Request& request, Result<Reply>& reply)
               : Error{ErrorCode::kStalePath, reply.error().message};
 }
 
+// The removal of a file that this client has closed frees its quota before it returns.
+Task<> release_orphan_charge(ShardCaller& caller, InodeId inode_id) {
+  caller.record_charged_orphan(inode_id);
+  if (!caller.is_open(inode_id)) std::ignore = co_await caller.report_close(inode_id);
+}
+
 }  // namespace
 
 std::optional<InodeReply> NamespaceClient::open_leased_inode(const Credentials& credentials, InodeId inode_id,
@@ -76,9 +82,6 @@ Task<Result<typename Request::Reply>> NamespaceClient::mutate_name(Request& requ
       request.header.name_set_id = leases_.add_to_name_set(request.new_directory_id, request.new_name);
     }
     auto reply = co_await caller_.send_mutation(shard_id, request);
-    if constexpr (std::same_as<typename Request::Reply, RemoveReply>) {
-      if (reply && reply->is_charged_until_close) caller_.record_charged_orphan(reply->unnamed_inode_id);
-    }
     convert_stale_directory_error(request, reply);
     directories_.erase_entry(request.directory_id, request.name);
     if (reply) scope.mark_as_applied();
@@ -253,6 +256,7 @@ Task<Result<RemoveReply>> NamespaceClient::remove_entry(RemoveRequest request) {
   co_await caller_.get_connection().get_rate_limiter().admit_own_call();
   RIDGE_CO_ASSIGN(const RemoveReply reply, co_await mutate_name(request));
   caller_.expedite_close_reports();
+  if (reply.is_charged_until_close) co_await release_orphan_charge(caller_, reply.unnamed_inode_id);
   co_return reply;
 }
 
@@ -277,7 +281,9 @@ Task<Status> NamespaceClient::rename(Credentials credentials, Link source, Link 
 
 Task<Result<RemoveReply>> NamespaceClient::rename_entry(RenameRequest request) {
   co_await caller_.get_connection().get_rate_limiter().admit_own_call();
-  co_return co_await mutate_name(request);
+  RIDGE_CO_ASSIGN(const RemoveReply reply, co_await mutate_name(request));
+  if (reply.is_charged_until_close) co_await release_orphan_charge(caller_, reply.unnamed_inode_id);
+  co_return reply;
 }
 
 Task<Result<DirectoryPage>> NamespaceClient::read_directory_page(ReadDirectoryRequest request) {

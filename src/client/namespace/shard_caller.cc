@@ -33,6 +33,10 @@ SessionId generate_session_id() {
   return SessionId{std::bit_cast<uint64_t>(bytes) | 1};
 }
 
+bool has_pending_opens(const auto& session) {
+  return session.new_opens.use_count() > 1 || !session.earlier_opens.expired();
+}
+
 }  // namespace
 
 ShardCaller::PendingMutation::PendingMutation(ShardSession& session)
@@ -174,8 +178,8 @@ void ShardCaller::remove_open_reference(InodeId inode_id) {
 void ShardCaller::record_charged_orphan(InodeId inode_id) {
   if (is_open(inode_id))
     open_orphan_ids_.insert(inode_id);
-  else
-    record_orphan_close(inode_id);
+  else if (has_pending_opens(get_shard_session(get_shard_id(inode_id))))
+    record_orphan_close(inode_id);  // report_close() has to wait.
 }
 
 void ShardCaller::record_orphan_close(InodeId inode_id) {
@@ -258,7 +262,7 @@ Task<Status> ShardCaller::report_close(InodeId inode_id) {
   session.unreported_close_ids.push_back(inode_id);
   if (session.unreported_close_ids.size() > kMaxUnreportedCloseCount)
     session.unreported_close_ids.pop_front();
-  if (session.new_opens.use_count() > 1 || !session.earlier_opens.expired()) co_return {};
+  if (has_pending_opens(session)) co_return {};
   std::vector<Task<Status>> reports;
   for (const InodeId closed_id : std::exchange(session.unreported_close_ids, {})) {
     if (!is_open(closed_id)) reports.push_back(send_close_report(closed_id));

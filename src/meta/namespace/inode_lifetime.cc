@@ -160,6 +160,18 @@ void InodeLifetime::record_close(const ReportCloseRequest& request) {
   if (count && request.close_report_count > *count &&
       shard_.get_opens().has_open(request.inode_id, session_id))
     reported_closes_.insert_open(request.inode_id, session_id);
+  const auto has_closed = [&](SessionId id) { return reported_closes_.has_open(request.inode_id, id); };
+  if (!orphan_ids_.contains(request.inode_id) || !unreported_session_ids_.empty() ||
+      !std::ranges::all_of(shard_.get_opens().list_sessions(request.inode_id), has_closed))
+    return;
+  // The file is deleted only after the next keep-alives, but its quota is free now.
+  const BackgroundTransaction transaction(shard_.get_leadership());
+  Result<Inode> inode = load_unlocked_inode(shard_, *transaction, request.inode_id);
+  if (shard_.get_intent_locks().take_wait_request() || !inode || inode->is_linkable ||
+      inode->size_at_unlink == inode->contents.layout.size)
+    return;
+  inode->size_at_unlink = inode->contents.layout.size;
+  shard_.get_inodes().store_layout(*transaction, *inode);
 }
 
 OpenState InodeLifetime::get_open_state(SessionId session_id, InodeId inode_id) const {

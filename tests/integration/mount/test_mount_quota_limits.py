@@ -103,8 +103,15 @@ def test_open_unlinked_files_count_towards_a_quota(
         assert get_used_bytes(shared_cluster, tree) == LIMIT_BYTES
         with expect_error(errno.EDQUOT):
             (tree / "file").write_bytes(data)
-    # The write waits for the report of the closes.
-    removed_path.write_bytes(data * 2)
+    wait_until(lambda: get_used_bytes(shared_cluster, tree) == 0, "the closed files are deleted")
+
+
+def test_write_waits_for_the_close_report_of_a_removed_file(directories: tuple[Path, Path], tree: Path) -> None:
+    data = b"x" * LIMIT_BYTES
+    paths = [directory / tree.name / "file" for directory in directories]
+    for writer_path, remover_path in (paths, paths[::-1], paths):
+        writer_path.write_bytes(data)
+        remover_path.unlink()
 
 
 def test_extended_attributes_count_towards_a_quota(shared_cluster: Cluster, tree: Path) -> None:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import COMMAND_TIMEOUT_S, Cluster, wait_until
-from mount_support import expect_error, mount_in_foreground, open_descriptor, pause_processes, requires_root
+from mount_support import expect_error, mount_in_foreground, pause_processes, requires_root
 
 pytestmark = [requires_root, pytest.mark.slow]
 
@@ -47,15 +47,15 @@ def test_waiting_save_spares_other_users(start_cluster) -> None:
     root.chmod(0o777)
     cluster.run_local("kill", "storage-2")
     wait_until(lambda: cluster.get_status()["down_servers"] == ["storage-2"], "storage-2 is down")
-    with open_descriptor(root / "stalled/file", os.O_WRONLY | os.O_CREAT) as descriptor:
-        writer = subprocess.Popen(["dd", "if=/dev/zero", "bs=1M", "count=16"], stdout=descriptor, stderr=subprocess.DEVNULL)
-        try:
-            wait_until(lambda: os.fstat(descriptor).st_size >= 4 * MIB, "the write buffer is full")
-            script = "exec 3> lock; flock 3; flock -u 3; dd if=/dev/zero of=file bs=64K count=128 conv=fsync status=none"
-            assert run_as_user(1001, root, script).stderr == b""
-        finally:
-            cluster.run_local("start", "storage-2")
-        # The other user has not waited for this save to fail.
-        assert writer.wait(COMMAND_TIMEOUT_S) == 0
-        os.fsync(descriptor)
+    path = root / "stalled/file"
+    path.touch()
+    writer = subprocess.Popen(["dd", "if=/dev/zero", f"of={path}", "bs=1M", "count=16", "conv=fsync", "status=none"])
+    try:
+        wait_until(lambda: path.stat().st_size >= 4 * MIB, "the write buffer is full")
+        script = "exec 3> lock; flock 3; flock -u 3; dd if=/dev/zero of=file bs=64K count=128 conv=fsync status=none"
+        assert run_as_user(1001, root, script).stderr == b""
+    finally:
+        cluster.run_local("start", "storage-2")
+    # The other user has not waited for this save to fail.
+    assert writer.wait(COMMAND_TIMEOUT_S) == 0
     assert (root / "file").stat().st_size == 8 * MIB
