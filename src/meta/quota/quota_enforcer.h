@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "meta/quota/demand_table.h"
 #include "meta/quota/tree_tracker.h"
 
 namespace ridge {
@@ -25,6 +26,7 @@ class QuotaEnforcer {
   explicit QuotaEnforcer(Shard& shard) : shard_(shard) {}
 
   TreeTracker& get_tracker() { return tracker_; }
+  DemandTable& get_demands() { return demands_; }
 
   // Call it before a directory's usage grows, possibly by a move from `source_directory_ids`. A failure is
   // kBusy and leaves a Demand. Shard awaits that, and then refuses the request or lets its sender repeat it.
@@ -46,7 +48,8 @@ class QuotaEnforcer {
   std::optional<Demand> take_demand() { return std::exchange(demand_, std::nullopt); }
   // Returns kQuotaExceeded only if the usage that the shards reported after the call leaves no room. If
   // files without a name take that room, it first waits for the reports that may close them.
-  Task<Status> satisfy_demand(Demand demand);
+  // The request of `header` enters get_demands().
+  Task<Status> satisfy_demand(const RequestHeader& header, Demand demand);
 
   Task<Result<GetReservationRequest::Reply>> get_reservation(const Identity& identity,
                                                              GetReservationRequest request);
@@ -81,6 +84,7 @@ class QuotaEnforcer {
   TreeTracker tracker_{shard_};
   std::map<QuotaKey, Reservation> reservations_;
   std::optional<Demand> demand_;
+  DemandTable demands_;
 };
 
 }  // namespace ridge
