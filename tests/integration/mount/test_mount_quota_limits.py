@@ -106,7 +106,7 @@ def test_open_unlinked_files_count_towards_a_quota(
     wait_until(lambda: get_used_bytes(shared_cluster, tree) == 0, "the closed files are deleted")
 
 
-def test_write_waits_for_the_close_report_of_a_removed_file(directories: tuple[Path, Path], tree: Path) -> None:
+def test_write_waits_for_the_close_of_a_removed_file(directories: tuple[Path, Path], tree: Path) -> None:
     data = b"x" * LIMIT_BYTES
     paths = [directory / tree.name / "file" for directory in directories]
     for writer_path, remover_path in (paths, paths[::-1], paths):

@@ -15,12 +15,14 @@ pytestmark = [requires_root, pytest.mark.slow]
 MIB = 1 << 20
 
 
-def run_as_user(user_id: int, directory: Path, script: str, *descriptors: int) -> subprocess.CompletedProcess[bytes]:
+def run_as_user(user_id: int, directory: Path, script: str,
+                *descriptors: int) -> subprocess.CompletedProcess[bytes]:
     return subprocess.run(["sh", "-ec", script], user=user_id, group=user_id, extra_groups=[], cwd=directory,
                           pass_fds=descriptors, capture_output=True, timeout=COMMAND_TIMEOUT_S)
 
 
-def test_lost_lock_spares_other_users(shared_cluster: Cluster, directories: tuple[Path, Path], mount_point: Path) -> None:
+def test_lost_lock_spares_other_users(shared_cluster: Cluster, directories: tuple[Path, Path],
+                                      mount_point: Path) -> None:
     process = mount_in_foreground(shared_cluster, mount_point)
     directory, paused_directory = directories[0], mount_point / directories[0].name
     directory.chmod(0o777)
@@ -34,7 +36,8 @@ def test_lost_lock_spares_other_users(shared_cluster: Cluster, directories: tupl
         with expect_error(errno.EIO):
             (paused_directory / "holder").touch()
         # A child that keeps the descriptor holds the lock too, whatever its uid is.
-        assert b"Input/output error" in run_as_user(1002, paused_directory, "touch child", held.fileno()).stderr
+        child = run_as_user(1002, paused_directory, "touch child", held.fileno())
+        assert b"Input/output error" in child.stderr
     assert sorted(os.listdir(directory)) == ["lock", "own-lock", "renamed"]
     assert (directory / "renamed").read_bytes() == b"saved\n"
 
@@ -49,10 +52,10 @@ def test_waiting_save_spares_other_users(start_cluster) -> None:
     wait_until(lambda: cluster.get_status()["down_servers"] == ["storage-2"], "storage-2 is down")
     path = root / "stalled/file"
     path.touch()
-    writer = subprocess.Popen(["dd", "if=/dev/zero", f"of={path}", "bs=1M", "count=16", "conv=fsync", "status=none"])
+    writer = subprocess.Popen(["dd", "if=/dev/zero", f"of={path}", "bs=1M", "count=16", "conv=fsync"])
     try:
         wait_until(lambda: path.stat().st_size >= 4 * MIB, "the write buffer is full")
-        script = "exec 3> lock; flock 3; flock -u 3; dd if=/dev/zero of=file bs=64K count=128 conv=fsync status=none"
+        script = "exec 3> lock; flock 3; flock -u 3; head -c 8M /dev/zero > file; sync file"
         assert run_as_user(1001, root, script).stderr == b""
     finally:
         cluster.run_local("start", "storage-2")
