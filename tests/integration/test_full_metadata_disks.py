@@ -68,8 +68,9 @@ def test_filling_metadata_disk_purges_the_largest_share_of_the_trash(start_clust
         cluster.run_local("kill", "meta-0")
         cluster.run_local("start", "meta-0")
         space = os.statvfs(disk)
+        filler_bytes = (space.f_bavail - space.f_blocks * 3 // 8) * space.f_frsize
         with open(disk / "filler", "wb") as filler:
-            os.posix_fallocate(filler.fileno(), 0, (space.f_bavail - space.f_blocks * 3 // 8) * space.f_frsize)
+            os.posix_fallocate(filler.fileno(), 0, filler_bytes)
         wait_until(lambda: len(list_trash(cluster, "ridge:/file")) <= 4, "the largest share is purged")
         cluster.run("trash", "restore", "ridge:/small")
         assert cluster.read_file("/small") == b"results"
