@@ -116,8 +116,8 @@ SIMULATION_TEST_F(LockFencing, SparesAUserWithAnIntactLockOnTheSameShard) {
   EXPECT_ERROR(co_await client->set_attributes(kOtherUser, file.get_inode_id(), {.size = 0}), ErrorCode::kIo);
   // The recovery of one user fails no request of another that is in flight.
   EXPECT_ERROR(co_await set_lock(file, kFirstByteRelease), ErrorCode::kIo);
-  EXPECT_OK(co_await client->get_connection().call_shard(other_fence.shard_id,
-                                                         ConfirmFenceRequest{.fence = other_fence}));
+  const ConfirmFenceRequest confirmation{other_fence.session_id, other_fence};
+  EXPECT_OK(co_await client->get_connection().call_shard(other_fence.shard_id, confirmation));
   CO_ASSERT_OK(co_await lose_locks(other_file));
   EXPECT_ERROR(co_await client->put_file(kOtherUser, in_root("c"), to_chain("late")), ErrorCode::kIo);
   EXPECT_OK(co_await client->put_file(root_user, in_root("d"), to_chain("saved")));

@@ -188,7 +188,7 @@ SIMULATION_TEST_F(Sessions, RetentionLastsItsFullTimeByTheClockOfTheLeader) {
   EXPECT_FALSE(co_await has_inode(inode_id));
 }
 
-SIMULATION_TEST_F(Sessions, GrowthOfARetainedFileCountsForTheRetentionTime) {
+SIMULATION_TEST_F(Sessions, RetainedFileCountsForTheRetentionTime) {
   CO_ASSERT_OK(co_await start({.orphan_retention = 10min}));
   const InodeId inode_id = co_await create_file(kRootInode, "file");
   CO_ASSERT_OK(co_await names->set_attributes(kRoot, inode_id, {.size = 700}));
@@ -197,7 +197,7 @@ SIMULATION_TEST_F(Sessions, GrowthOfARetainedFileCountsForTheRetentionTime) {
   silent_client.reset();
   CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, "file"));
   CO_ASSERT_OK(co_await names->set_attributes(kRoot, inode_id, {.size = 1000}));
-  for (const uint64_t expected_byte_count : {300U, 0U}) {
+  for (const uint64_t expected_byte_count : {1000U, 0U}) {
     co_await sleep_for(6min);
     const GetQuotaRequest request{.tree_id = kRootInode};
     CO_ASSERT_ASSIGN(const auto reply, co_await client->connection->call_shard(kShard, request));

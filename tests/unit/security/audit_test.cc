@@ -116,7 +116,8 @@ SIMULATION_TEST_F(Audit, DiscardsTheOldestRecordsOfAFullStreamOnly) {
   for (size_t index = 0; index < records.size(); ++index)
     CO_ASSERT_EQ(records[index].arguments, fmt::format("{:<1024}", first_index + index));
   EXPECT_THAT(co_await list_audit_records("key register"),
-              testing::ElementsAre(testing::Field(&AuditRecord::key_name, "admin")));
+              testing::ElementsAre(testing::Field(&AuditRecord::key_name, "admin"),
+                                   testing::Field(&AuditRecord::key_name, "user-1002")));
 }
 
 SIMULATION_TEST_F(Audit, KeepsTheRecordsOfOtherUsersAcrossACrash) {
