@@ -14,17 +14,16 @@ void AclCache::record_attributes(const Attributes& attributes) {
   // Placeholder attributes have neither. A new root directory has no times.
   if (attributes.change_time == WallTime() && !attributes.policy) return;
   const TimePoint now = get_time();
-  Entry entry{get_permissions(attributes), now};
-  if (const Entry* old_entry = entries_.find(attributes.inode_id)) {
-    const auto has_other_acl = [&](const char* name) {
-      return find_acl(old_entry->permissions, name) != find_acl(entry.permissions, name);
-    };
-    const bool has_changed = old_entry->permissions != entry.permissions &&
-                             is_recent(old_entry->reply_time, now) &&
-                             (has_other_acl(kAccessAclName) || has_other_acl(kDefaultAclName));
-    entry.change_time = has_changed ? now : old_entry->change_time;
-  }
-  entries_.insert(attributes.inode_id, std::move(entry));
+  Entry& entry = entries_.find_or_insert(attributes.inode_id);
+  const bool has_recent_reply = is_recent(std::exchange(entry.reply_time, now), now);
+  Permissions permissions = get_permissions(attributes);
+  if (entry.permissions == permissions) return;
+  const auto has_other_acl = [&](const char* name) {
+    return find_acl(entry.permissions, name) != find_acl(permissions, name);
+  };
+  if (has_recent_reply && (has_other_acl(kAccessAclName) || has_other_acl(kDefaultAclName)))
+    entry.change_time = now;
+  entry.permissions = std::move(permissions);
 }
 
 const Permissions* AclCache::find_current(InodeId inode_id) const {

@@ -21,7 +21,7 @@ class AclCache {
  private:
   struct Entry {
     Permissions permissions;
-    TimePoint reply_time;
+    TimePoint reply_time = TimePoint::min();
     TimePoint change_time = TimePoint::min();
   };
 

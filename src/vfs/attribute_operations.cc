@@ -182,6 +182,7 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   co_await context.rename_cycles.prepare_getattr(thread_id, request.get_node_id());
   RIDGE_CO_ASSIGN(const std::optional<Attributes> walked, co_await find_walked_attributes(request, inode_id));
   if (walked && walked->type == FileType::kDirectory) {
+    if (!context.rename_cycles.is_counting_requests(thread_id)) context.walks.enable_inline_steps(thread_id);
     request.reply(&KernelChannel::send_attributes, *walked);
     co_return {};
   }
@@ -515,6 +516,7 @@ Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope,
 }
 
 void Dispatcher::start_getattr(const KernelRequest& request, bool has_handle) {
+  if (try_inline_getattr(request)) return;
   // stat(2) names no handle, and lseek(2) does.
   start_request(request, handle_getattr, to_inode_id(request.node_id), has_handle);
 }

@@ -25,10 +25,9 @@ class BoundedCache {
   }
   // The result is valid until the next insertion.
   Value& find_or_insert(const Key& key) {
-    if (!entries_.contains(key)) {
-      const auto entry = previous_entries_.find(key);
-      insert(key, entry == previous_entries_.end() ? Value() : std::move(entry->second));
-    }
+    if (const auto entry = entries_.find(key); entry != entries_.end()) return entry->second;
+    const auto entry = previous_entries_.find(key);
+    insert(key, entry == previous_entries_.end() ? Value() : std::move(entry->second));
     return entries_.at(key);
   }
   void erase(const Key& key) {

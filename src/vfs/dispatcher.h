@@ -98,6 +98,11 @@ class Dispatcher {
     start_request(request, LimitClass::kOperation, handler, std::move(arguments)...);
   }
 
+  // inline_steps.cc. They return false if the request needs a handler.
+  bool allows_inline_steps() const;
+  bool try_inline_getattr(const KernelRequest& request);
+  bool try_inline_lookup(const KernelRequest& request, std::string_view name);
+
   void refuse_foreign_caller(const KernelRequest& kernel_request);
 
   MountContext& context_;

@@ -34,6 +34,7 @@ std::shared_ptr<LoadRecorder::Caller> LoadRecorder::identify_caller(pid_t thread
   const std::shared_ptr<Caller>* cached = callers_.find(thread_id);
   if (cached != nullptr && (*cached)->owner.user_id == user_id && get_time() < (*cached)->expiry_time)
     return *cached;
+  if (cached != nullptr && (*cached)->inline_request_count > 0) record_load(**cached, {});
   auto caller = std::make_shared<Caller>(LoadOwner{user_id}, get_time() + kMaxCallerLifetime);
   callers_.insert(thread_id, caller);
   tasks_.spawn(find_job(thread_id, caller));
@@ -49,7 +50,8 @@ Task<> LoadRecorder::find_job(pid_t thread_id, std::shared_ptr<Caller> caller) {
   record_load(*caller, *std::exchange(caller->early_load, std::nullopt));
 }
 
-void LoadRecorder::record_load(Caller& caller, const Load& load) {
+void LoadRecorder::record_load(Caller& caller, Load load) {
+  load.request_count += std::exchange(caller.inline_request_count, 0);
   if (caller.early_load) {
     *caller.early_load += load;
     return;

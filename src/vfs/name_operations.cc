@@ -21,9 +21,7 @@ Task<> release_file_later(NamespaceClient& names, InodeId inode_id) {
 
 void send_directory(Request& request, const Attributes& attributes, NodeId node_id) {
   MountContext& context = request.get_context();
-  EntryReply entry{attributes, node_id};
-  // Before Linux 6.9 the kernel makes file handles, and the next mount uses `node_id` for another directory.
-  entry.generation = static_cast<uint32_t>(absl::HashOf(attributes.inode_id));
+  const EntryReply entry = make_directory_reply(attributes, node_id);
   if (!request.has_replied()) {
     context.thread_lookups.record_lookup(request.get_thread_id(),
                                          {request.get_node_id(), context.directory_nodes.get_name(node_id)},
@@ -684,6 +682,7 @@ Task<Status> handle_rename(Request& request, Link source, Link destination, Node
 }  // namespace
 
 void Dispatcher::start_lookup(const KernelRequest& request, const char* name) {
+  if (try_inline_lookup(request, name)) return;
   start_request(request, handle_lookup, to_link(request.node_id, name),
                 context_.rename_races.get_leased_names());
 }

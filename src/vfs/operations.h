@@ -6,6 +6,11 @@
 
 namespace ridge {
 
+inline EntryReply make_directory_reply(const Attributes& attributes, NodeId node_id) {
+  // Before Linux 6.9 the kernel makes file handles, and the next mount uses `node_id` for another directory.
+  return {attributes, node_id, static_cast<uint32_t>(absl::HashOf(attributes.inode_id))};
+}
+
 enum class ForcedReplyKind : uint8_t { kAttributeChange, kTruncation, kLink };
 // Replies with `attributes` of a regular file, which were read during `scope`, or with newer ones.
 // `requested_size` is that of a truncation.

@@ -51,8 +51,7 @@ Task<bool> RenameCycleDetector::is_outdated(Nesting nesting) {
 }
 
 RenameCycleDetector::Retry* RenameCycleDetector::count_retry_request(pid_t thread_id) {
-  const Retry* found = retries_.find(thread_id);
-  if (found == nullptr || found->remaining_request_count == 0) return nullptr;
+  if (!is_counting_requests(thread_id)) return nullptr;
   // The getattr before the lookup of the source must not be omitted.
   kernel_leases_.suspend_directory_caching();
   Retry& retry = retries_.find_or_insert(thread_id);

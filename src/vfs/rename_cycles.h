@@ -48,6 +48,11 @@ class RenameCycleDetector {
   Lookup begin_lookup(pid_t thread_id, const NodeLink& link, LeasedNames leased_names);
   Task<Status> check_source(const Lookup& lookup);
   Task<Status> check_directory(const Lookup& lookup, InodeId directory_id);
+  // False if the thread's call may omit those and prepare_getattr() for the directories of its path.
+  bool is_counting_requests(pid_t thread_id) const {
+    const Retry* retry = retries_.find(thread_id);
+    return retry != nullptr && retry->remaining_request_count > 0;
+  }
   // Call it for each FUSE_RENAME.
   void record_rename(pid_t thread_id);
   // Call it for each getattr, before anything is read from DirectoryNodes.

@@ -101,9 +101,9 @@ Task<> WalkTracker::count_directory_check(Thread thread, InodeId inode_id) {
 bool WalkTracker::has_checked_create(const Walk& walk, const DirectoryChecks& checks) const {
   return checks.node_id == walk.node_id && checks.register_hash == walk.call.register_hash &&
          checks.count == 2 + walk.call.path.components.back().dot_count &&
-         checks.permissions == get_permissions(walk.directory) &&
+         checks.permissions == walk.permissions &&
          get_time() < checks.start_time + kLeasedNameTimeout &&
-         !kernel_leases_.get_names().has_names(walk.directory.inode_id);
+         !kernel_leases_.get_names().has_names(walk.directory_id);
 }
 
 // Returns nullopt unless the kernel has each earlier component as a directory.
@@ -122,10 +122,11 @@ std::optional<NodeLink> WalkTracker::find_last_link(const PathCall::Path& path) 
 // Returns false if the kernel's checks of the directory could fail the call.
 bool WalkTracker::enter_last_directory(Walk& walk, NodeId node_id) const {
   walk.name_index = walk.get_path().components.size() - 1;
-  const std::optional<Attributes> directory = use_attributes(walk, walk.name_index, node_id);
+  const Attributes* directory = use_attributes(walk, walk.name_index, node_id);
   if (!directory) return false;
   walk.node_id = node_id;
-  walk.directory = *directory;
+  walk.directory_id = directory->inode_id;
+  walk.permissions = get_permissions(*directory);
   walk.step_time = get_time();
   return true;
 }

@@ -71,9 +71,9 @@ bool WalkTracker::needs_early_validation(const Walk& walk) const {
     if (!target || nodes_.find_last_node(*target) || nodes_.find_last_node(link)) return true;
     return nodes_.may_have_entry(link) && nodes_.may_have_entry(*target);
   }
+  if (nodes_.find_node(link))
+    return !is_request_certain(walk, FileType::kDirectory) && nodes_.may_have_entry(link);
   if (!nodes_.may_have_entry(link)) return false;
-  const bool is_directory = nodes_.find_node(link).has_value();
-  if (is_directory) return !is_request_certain(walk, FileType::kDirectory);
   return !is_request_certain(walk, FileType::kRegular) ||
          (!is_request_certain(walk, FileType::kCharacterDevice) && nodes_.may_have_special_entry(link));
 }
@@ -86,7 +86,7 @@ Task<WalkTracker::GetattrResult> WalkTracker::validate_steps(Thread thread) {
     RIDGE_RECORD_BRANCH("path validated before a lookup");
     Credentials credentials = walk->credentials;
     credentials.assumed_path = walk->steps;
-    const Link link{walk->directory.inode_id, walk->get_name()};
+    const Link link{walk->directory_id, walk->get_name()};
     NamespaceClient& names = client_.get_namespace();
     const Result<InodeReply> reply = co_await names.lookup_entry(credentials, link.directory_id, link.name);
     if (!reply && is_shard_outage(reply.error().code))

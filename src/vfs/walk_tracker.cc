@@ -69,22 +69,24 @@ bool WalkTracker::admits_caller(const Walk& walk, size_t name_index, const Attri
          (adds_name || (directory.mode & S_ISVTX) == 0);
 }
 
-std::optional<Attributes> WalkTracker::use_attributes(const Walk& walk, size_t name_index,
-                                                      NodeId node_id) const {
+const Attributes* WalkTracker::use_attributes(const Walk& walk, size_t name_index, NodeId node_id) const {
   const Attributes* directory = nodes_.find_attributes(node_id);
   if (directory == nullptr || nodes_.find_pending_change(node_id) ||
       !admits_caller(walk, name_index, *directory))
-    return std::nullopt;
-  return *directory;
+    return nullptr;
+  return directory;
+}
+
+const Attributes* WalkTracker::find_repeatable_attributes(const Walk& walk, NodeId node_id) const {
+  const Attributes* directory = use_attributes(walk, walk.name_index, node_id);
+  if (directory == nullptr || walk.must_be_repeated) return nullptr;
+  // The shard checks the permissions of a change itself.
+  return walk.stage == Stage::kFinished || get_permissions(*directory) == walk.permissions ? directory : nullptr;
 }
 
 // Answers another getattr of a directory that the walk has reached.
 WalkTracker::GetattrResult WalkTracker::repeat_attributes(Walk& walk, NodeId node_id) const {
-  std::optional<Attributes> directory = use_attributes(walk, walk.name_index, node_id);
-  // The shard checks the permissions of a change itself.
-  if (directory && !walk.must_be_repeated &&
-      (walk.stage == Stage::kFinished || get_permissions(*directory) == get_permissions(walk.directory)))
-    return directory;
+  if (const Attributes* directory = find_repeatable_attributes(walk, node_id)) return std::optional(*directory);
   walk.stage = Stage::kUnknown;
   if (!walk.needs_validation) return std::optional<Attributes>();
   return refuse_walk(walk);
@@ -92,10 +94,11 @@ WalkTracker::GetattrResult WalkTracker::repeat_attributes(Walk& walk, NodeId nod
 
 void WalkTracker::add_step(Walk& walk, NodeId node_id, const Attributes& directory, std::string name) {
   walk.parent_node_id = std::exchange(walk.node_id, node_id);
-  walk.directory = directory;
+  walk.directory_id = directory.inode_id;
+  walk.permissions = get_permissions(directory);
   walk.dot_count = walk.get_path().components[walk.name_index].dot_count;
   walk.step_time = get_time();
-  walk.steps.push_back({directory.inode_id, std::move(name), get_permissions(directory)});
+  walk.steps.push_back({directory.inode_id, std::move(name), walk.permissions});
   if (walk.call.kind != PathCallKind::kRename || walk.is_on_new_path || !walk.is_at_last_name()) return;
   walk.source = {{node_id, walk.get_name()}};
   if (walk.needs_validation && !RIDGE_IS_BUG_PLANTED("rename-source-not-validated"))
@@ -113,12 +116,12 @@ std::optional<Attributes> WalkTracker::begin_path(Walk& walk, NodeId node_id, In
   const bool is_start =
       path.mount_root.empty() ? path.start_id == inode_id : nodes_.find_path(node_id) == path.mount_root;
   if (!is_start || (inode_id != kRootInode && client_.get_role() == Role::kUser)) return std::nullopt;
-  std::optional<Attributes> directory = use_attributes(walk, 0, node_id);
-  if (!directory) return std::nullopt;
+  const Attributes* directory = use_attributes(walk, 0, node_id);
+  if (directory == nullptr) return std::nullopt;
   walk.needs_validation = true;
   add_step(walk, node_id, *directory, {});
   walk.stage = Stage::kSearched;
-  return directory;
+  return *directory;
 }
 
 bool WalkTracker::is_getattr_expected(const Walk& walk, NodeId node_id) {
@@ -228,20 +231,66 @@ Task<WalkTracker::GetattrResult> WalkTracker::begin_call(Thread thread, InodeId 
   co_return begin_path(state.walk, thread.node_id, inode_id);
 }
 
-std::optional<Attributes> WalkTracker::find_next_directory(const Walk& walk, const Link& link) const {
+bool WalkTracker::is_next_directory(const Walk& walk, const NodeLink& link) {
+  return walk.stage == Stage::kSearched && !walk.is_at_last_name() && walk.node_id == link.parent_id &&
+         walk.get_name() == link.name;
+}
+
+const Attributes* WalkTracker::find_next_directory(const Walk& walk, const NodeLink& link) const {
   // The kernel would move a directory back to an outdated name, and a failed validation does not undo that.
-  const std::optional<NodeId> node_id = nodes_.find_node({walk.node_id, link.name});
-  if (!node_id || client_.get_namespace().get_directories().find_directory(link.directory_id, link.name) !=
-                      nodes_.get_inode_id(*node_id))
-    return std::nullopt;
+  const std::optional<NodeId> node_id = nodes_.find_node(link);
+  if (!node_id || client_.get_namespace().get_directories().find_directory(
+                      nodes_.get_inode_id(link.parent_id), link.name) != nodes_.get_inode_id(*node_id))
+    return nullptr;
   return use_attributes(walk, walk.name_index + 1, *node_id);
+}
+
+void WalkTracker::enter_next_directory(Walk& walk, NodeId node_id, const Attributes& directory) {
+  std::string name = walk.get_name();
+  ++walk.name_index;
+  add_step(walk, node_id, directory, std::move(name));
+  walk.stage = admits_caller(walk, walk.name_index, directory) ? Stage::kEntered : Stage::kUnknown;
+}
+
+// With leases the kernel can omit requests.
+void WalkTracker::enable_inline_steps(pid_t thread_id) {
+  if (ThreadState* state = find_state(thread_id)) state->walk.allows_inline_steps = !leases_.is_enabled();
+}
+
+const Attributes* WalkTracker::try_inline_getattr(Thread thread) {
+  ThreadState* state = find_state(thread.id);
+  if (state == nullptr) return nullptr;
+  Walk& walk = state->walk;
+  if (!walk.allows_inline_steps || !is_entering(walk, thread.node_id)) return nullptr;
+  const Attributes* directory = find_repeatable_attributes(walk, thread.node_id);
+  if (directory == nullptr) return nullptr;
+  walk.stage = Stage::kSearched;
+  if (!needs_early_validation(walk)) return directory;
+  walk.stage = Stage::kEntered;
+  return nullptr;
+}
+
+const Attributes* WalkTracker::try_inline_lookup(Thread thread, const NodeLink& link, NodeId& node_id) {
+  ThreadState* state = find_state(thread.id);
+  if (state == nullptr) return nullptr;
+  Walk& walk = state->walk;
+  // An alias would be a new node.
+  if (!walk.allows_inline_steps || nodes_.uses_aliases() || !is_next_directory(walk, link)) return nullptr;
+  const Attributes* directory = find_next_directory(walk, link);
+  if (directory == nullptr) return nullptr;
+  walk.has_deferred_refusal = walk.has_missed_validation = false;
+  walk.needs_validation = !RIDGE_IS_BUG_PLANTED("cached-directory-not-validated");
+  state->untracked_node_id = 0;
+  node_id = nodes_.add_reference(link, directory->inode_id);
+  enter_next_directory(walk, node_id, *directory);
+  return directory;
 }
 
 WalkTracker::LookupPlan WalkTracker::begin_lookup(Thread thread, const Link& link) {
   ThreadState* state = find_state(thread.id);
   if (state == nullptr) return {.may_use_leases = true};
   Walk& walk = state->walk;
-  walk.has_deferred_refusal = false;
+  walk.has_deferred_refusal = walk.allows_inline_steps = false;
   walk.has_missed_validation = needs_early_validation(walk);
   // The kernel repeats a lookup that has invalidated a cached name.
   if (walk.stage == Stage::kEntered && walk.parent_node_id == thread.node_id &&
@@ -255,11 +304,12 @@ WalkTracker::LookupPlan WalkTracker::begin_lookup(Thread thread, const Link& lin
   }
   LookupPlan plan;
   const NodeLink node_link{thread.node_id, link.name};
-  if (walk.stage == Stage::kSearched && !walk.is_at_last_name() && walk.node_id == thread.node_id &&
-      walk.get_name() == link.name) {
+  if (is_next_directory(walk, node_link)) {
     walk.stage = Stage::kLookingUp;
-    plan.directory = find_next_directory(walk, link);
-    if (plan.directory) walk.needs_validation = !RIDGE_IS_BUG_PLANTED("cached-directory-not-validated");
+    if (const Attributes* directory = find_next_directory(walk, node_link)) {
+      plan.directory = *directory;
+      walk.needs_validation = !RIDGE_IS_BUG_PLANTED("cached-directory-not-validated");
+    }
   } else if (walk.source && walk.source->link == node_link) {
     begin_source_lookup(walk, plan);
   } else if (is_last_name(walk, node_link)) {
@@ -313,10 +363,7 @@ void WalkTracker::enter_directory(pid_t thread_id, NodeId node_id, const Attribu
   Walk& walk = state->walk;
   state->untracked_node_id = walk.stage == Stage::kUnknown ? node_id : 0;
   if (walk.stage != Stage::kLookingUp) return expect_getattr(walk, node_id, attributes);
-  std::string name = walk.get_name();
-  ++walk.name_index;
-  add_step(walk, node_id, attributes, std::move(name));
-  walk.stage = admits_caller(walk, walk.name_index, attributes) ? Stage::kEntered : Stage::kUnknown;
+  enter_next_directory(walk, node_id, attributes);
 }
 
 Task<> WalkTracker::wait_for_checks(NodeId node_id) {

@@ -62,6 +62,17 @@ class WalkTracker {
   // or follows the lookup of the same call. Returns kStalePath if the kernel must not check a directory,
   // because it has reached it from memory.
   Task<GetattrResult> handle_getattr(Thread thread, InodeId inode_id, CredentialsReader read_credentials);
+
+  // The next three are for the steps that need no handler (journal/805-walk-steps-without-handlers.md).
+  // Call it when a handler has answered a getattr from memory. It lasts until the next begin_lookup().
+  void enable_inline_steps(pid_t thread_id);
+  // These return the attributes for the reply to the getattr of a directory that the thread has just entered,
+  // or to the lookup of the next directory. They are valid until the next change of DirectoryNodes. Null
+  // means that nothing has changed, and that the request needs a handler.
+  const Attributes* try_inline_getattr(Thread thread);
+  // It adds a reference to the directory's node, and sets `node_id` to that node.
+  const Attributes* try_inline_lookup(Thread thread, const NodeLink& link, NodeId& node_id);
+
   // False if the kernel may have omitted requests of the thread's call. Then call resume_walk() before
   // begin_lookup(). Its credentials must have the capabilities.
   bool is_followed(pid_t thread_id);
@@ -121,7 +132,7 @@ class WalkTracker {
   // What the thread has been told last.
   enum class Stage : uint8_t {
     kUnknown,
-    kEntered,    // The node of `directory`. Its getattr follows.
+    kEntered,    // The directory `node_id`. Its getattr follows.
     kSearched,   // Its attributes. The lookup of the name at `name_index` follows.
     kLookingUp,  // Nothing yet about that name, which is not the last.
     kFinished,   // The lookup of a last component has begun.
@@ -151,13 +162,15 @@ class WalkTracker {
     NodeId start_node_id = 0;
     NodeId parent_node_id = 0;
     NodeId node_id = 0;
-    Attributes directory;
+    InodeId directory_id{};   // Of `node_id`.
+    Permissions permissions;  // Of that directory.
     TimePoint step_time;
     std::vector<PathStep> steps;
     bool needs_validation = false;  // A reply came from memory, and no shard has confirmed `steps` since.
     bool has_deferred_refusal = false;
     std::optional<Error> deferred_error;  // It replaces that refusal.
     bool has_missed_validation = false;
+    bool allows_inline_steps = false;
     std::vector<PathStep> validated_steps;  // By validate_steps().
 
     std::optional<RenameSource> source;  // Until its lookup.
@@ -210,13 +223,17 @@ class WalkTracker {
   static void add_step(Walk& walk, NodeId node_id, const Attributes& directory, std::string name);
   static bool is_getattr_expected(const Walk& walk, NodeId node_id);
   static bool is_entering(const Walk& walk, NodeId node_id);
-  std::optional<Attributes> use_attributes(const Walk& walk, size_t name_index, NodeId node_id) const;
+  static bool is_next_directory(const Walk& walk, const NodeLink& link);
+  static void enter_next_directory(Walk& walk, NodeId node_id, const Attributes& directory);
+  // These three return null if memory must not answer.
+  const Attributes* use_attributes(const Walk& walk, size_t name_index, NodeId node_id) const;
+  const Attributes* find_repeatable_attributes(const Walk& walk, NodeId node_id) const;
+  const Attributes* find_next_directory(const Walk& walk, const NodeLink& link) const;
   Task<GetattrResult> follow_getattr(Thread thread, InodeId inode_id, CredentialsReader read_credentials);
   GetattrResult repeat_attributes(Walk& walk, NodeId node_id) const;
   GetattrResult continue_call(ThreadState& state, NodeId node_id, InodeId inode_id);
   Task<GetattrResult> begin_call(Thread thread, InodeId inode_id, CredentialsReader read_credentials);
   std::optional<Attributes> begin_path(Walk& walk, NodeId node_id, InodeId inode_id);
-  std::optional<Attributes> find_next_directory(const Walk& walk, const Link& link) const;
 
   // walk_refusals.cc
   static bool has_same_steps(const std::vector<PathStep>& first, const std::vector<PathStep>& second);
