@@ -15,6 +15,10 @@ constexpr Duration kMaxSpinTime = 1ms;
 // It spins only after this many prompt requests of one thread.
 constexpr int kMinScore = 16;
 constexpr int kMaxScore = 16 * kMinScore;
+// Spinning saves a fraction of a millisecond for a path, which is nothing beside a pause of this length. The
+// requests of a few paths must not reach kMinScore after it (journal/806-no-polling-between-slow-calls.md).
+constexpr Duration kLongPauseTime = 10ms;
+constexpr int kScoreAfterLongPause = -4 * kMinScore;
 constexpr Duration kMaxReplyDelay = 30us;
 constexpr Duration kLoadCheckInterval = 2ms;
 
@@ -40,10 +44,14 @@ void RequestSpinner::record_request(const fuse_in_header& header) {
   if (caller == callers_.end()) {
     caller = std::ranges::min_element(callers_, {}, &Caller::request_time);
     caller->thread_id = thread_id;
-    caller->score = 0;
+    caller->score = std::min(caller->score, 0);
   }
-  const bool is_prompt = now - std::exchange(caller->request_time, now) < kMaxSpinTime;
-  caller->score = is_prompt ? std::min(caller->score + 1, kMaxScore) : caller->score / 2;
+  const Duration pause = now - std::exchange(caller->request_time, now);
+  if (pause < kMaxSpinTime) {
+    caller->score = std::min(caller->score + 1, kMaxScore);
+  } else {
+    caller->score = pause < kLongPauseTime ? std::min(caller->score, caller->score / 2) : kScoreAfterLongPause;
+  }
   caller->pending_request_id = header.unique;
 }
 
