@@ -8,6 +8,11 @@ namespace {
 // Grants that are not released in this time expire.
 constexpr Duration kReleaseTimeout = 2s;
 constexpr Duration kMapRefreshTimeout = 2s;
+// A copy that misses the commit of its chunk costs the shard a second transaction. So a small chunk waits for
+// it, for this fraction of the last commit's duration (journal/807-fewer-requests-for-a-small-file.md).
+constexpr int kRedundancyWaitDivisor = 4;
+constexpr Duration kMaxRedundancyWait = 25ms;
+constexpr uint64_t kMaxWaitingChunkBytes = 256 * kKiB;
 
 bool is_grant_lost(ErrorCode code) {
   return code == ErrorCode::kGrantClosed || code == ErrorCode::kSessionExpired;
@@ -27,9 +32,11 @@ class PendingCommit {
     std::ranges::sort(write.chunks, {}, &ChunkWrite::index);
   }
 
+  Duration get_duration() const { return get_time() - start_time_; }
+
   void record_success(InodeId inode_id, RedundancyCommitter& committer) {
     for (size_t index = 0; index < claimed_count_; ++index)
-      committer.add_chunk(inode_id, std::move(chunks_[index]), get_time() - start_time_);
+      committer.add_chunk(inode_id, std::move(chunks_[index]), get_duration());
   }
 
   Task<> record_failure(ErrorCode code) {
@@ -88,7 +95,12 @@ GrantPool& WritePath::get_grant_pool(ShardId shard_id) {
 Task<Result<std::unique_ptr<StoredChunk>>> WritePath::store_chunk(ShardId shard_id, const FileLayout& layout,
                                                                   ChunkData data) {
   auto chunk = std::make_unique<StoredChunk>(get_grant_pool(shard_id), chunk_writer_);
+  const bool is_small = data.data.size() <= kMaxWaitingChunkBytes;
   RIDGE_CO_TRY(co_await chunk->upload.store(layout, std::move(data)));
+  if (is_small && last_commit_duration_ > 0s) {
+    co_await with_timeout(std::min(last_commit_duration_ / kRedundancyWaitDivisor, kMaxRedundancyWait),
+                          chunk->upload.wait_for_redundancy());
+  }
   co_return chunk;
 }
 
@@ -97,6 +109,7 @@ Task<Result<ChangeContentsReply>> WritePath::commit(CommitWriteRequest request, 
   LeaseCache::ChangeScope scope(names_.get_leases(), get_shard_id(request.inode_id), request.header);
   scope.add_inode(request.inode_id);
   Result<ChangeContentsReply> reply = co_await caller_.send_mutation(get_shard_id(request.inode_id), request);
+  last_commit_duration_ = pending.get_duration();
   if (reply) scope.mark_as_applied();
   if (reply)
     pending.record_success(request.inode_id, redundancy_committer_);
@@ -108,6 +121,7 @@ Task<Result<ChangeContentsReply>> WritePath::commit(CommitWriteRequest request, 
 Task<Result<InodeReply>> WritePath::commit(CreateRequest request, StoredChunks chunks) {
   PendingCommit pending(std::move(chunks), *request.contents, caller_.get_connection());
   Result<InodeReply> reply = co_await names_.create(std::move(request));
+  last_commit_duration_ = pending.get_duration();
   if (!reply)
     co_await pending.record_failure(reply.error().code);
   else if (reply->is_written)

@@ -36,6 +36,7 @@ class WritePath {
   ChunkWriter chunk_writer_;
   absl::btree_map<ShardId, std::unique_ptr<GrantPool>> grant_pools_;
   RedundancyCommitter redundancy_committer_{caller_};
+  Duration last_commit_duration_{};
 };
 
 // Returns how many chunks of a file with `layout` always fit in one commit, up to `limit`.

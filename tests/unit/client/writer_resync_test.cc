@@ -114,6 +114,24 @@ SIMULATION_TEST_F(WriterResync, FinishesAfterTheSaveHasReturned) {
   EXPECT_EQ(co_await count_server_tasks(), 0U);
 }
 
+SIMULATION_TEST_F(WriterResync, SmallFileWaitsForACopyThatIsFarFasterThanACommit) {
+  CO_ASSERT_OK(co_await start());
+  for (const std::string& name : cluster.get_meta_names())
+    cluster.get_host(name).get_disk().set_conditions({.latency = {50ms, 50ms}});
+  for (const std::string& name : cluster.get_storage_names())
+    cluster.get_host(name).get_disk().set_conditions({.latency = {100us, 2ms}});
+  co_await put_data("first", kTwoMirrors);
+  co_await sleep_for(200ms);
+  const auto count_late_commits = [this] {
+    auto counts = client->get_shard_caller().get_request_counts();
+    return counts[CommitRedundancyRequest::kMethod];
+  };
+  const uint64_t initial_count = count_late_commits();
+  for (int index = 0; index < 20; ++index) co_await put_data(std::to_string(index), kTwoMirrors);
+  co_await sleep_for(1s);
+  EXPECT_EQ(count_late_commits(), initial_count);
+}
+
 SIMULATION_TEST_F(WriterResync, ShardTakesOverFromADeadWriter) {
   CO_ASSERT_OK(co_await start());
   const InodeId inode_id = co_await put_claimed_file();
