@@ -66,13 +66,17 @@ bool RequestSpinner::offer_reply(std::span<const iovec> vectors) {
          caller->reply_thread.offer_reply(caller->thread_id, vectors);
 }
 
-bool RequestSpinner::continue_spinning() {
-  const TimePoint now = get_time();
-  const auto is_active = [now](const Caller& caller) {
+bool RequestSpinner::has_active_caller() const {
+  return std::ranges::any_of(callers_, [](const Caller& caller) {
     return caller.score >= kMinScore && caller.reply_thread.get_cpu() != ::sched_getcpu() &&
-           now - caller.request_time < kMaxSpinTime;
-  };
-  is_spinning_ = std::ranges::any_of(callers_, is_active) && has_idle_cpu();
+           get_time() - caller.request_time < kMaxSpinTime;
+  });
+}
+
+bool RequestSpinner::continue_spinning() {
+  const bool was_spinning = std::exchange(is_spinning_, has_active_caller() && has_idle_cpu());
+  if (!was_spinning && !is_spinning_) return false;
+  const TimePoint now = get_time();
   for (Caller& caller : callers_) {
     if (!is_spinning_ || now - caller.reply_time >= kMaxReplyDelay) caller.reply_thread.flush_reply();
   }

@@ -24,6 +24,8 @@ class RequestSpinner {
   void flush_replies() {
     for (Caller& caller : callers_) caller.reply_thread.flush_reply();
   }
+  // True if a thread's next request is expected within the time for which the mount spins.
+  bool has_active_caller() const;
   // Returns false if the session may sleep until the next request. Otherwise call it again without sleeping.
   bool continue_spinning();
 
