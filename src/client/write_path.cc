@@ -11,6 +11,7 @@ constexpr Duration kMapRefreshTimeout = 2s;
 // A copy that misses the commit of its chunk costs the shard a second transaction. So a small chunk waits for
 // it, for this fraction of the last commit's duration (journal/807-fewer-requests-for-a-small-file.md).
 constexpr int kRedundancyWaitDivisor = 4;
+constexpr Duration kMinRedundancyWait = 2ms;  // A shard with faster commits has time for the second one.
 constexpr Duration kMaxRedundancyWait = 25ms;
 constexpr uint64_t kMaxWaitingChunkBytes = 256 * kKiB;
 
@@ -97,10 +98,8 @@ Task<Result<std::unique_ptr<StoredChunk>>> WritePath::store_chunk(ShardId shard_
   auto chunk = std::make_unique<StoredChunk>(get_grant_pool(shard_id), chunk_writer_);
   const bool is_small = data.data.size() <= kMaxWaitingChunkBytes;
   RIDGE_CO_TRY(co_await chunk->upload.store(layout, std::move(data)));
-  if (is_small && last_commit_duration_ > 0s) {
-    co_await with_timeout(std::min(last_commit_duration_ / kRedundancyWaitDivisor, kMaxRedundancyWait),
-                          chunk->upload.wait_for_redundancy());
-  }
+  const Duration timeout = std::min(last_commit_duration_ / kRedundancyWaitDivisor, kMaxRedundancyWait);
+  if (is_small && timeout >= kMinRedundancyWait) co_await with_timeout(timeout, chunk->upload.wait_for_redundancy());
   co_return chunk;
 }
 
