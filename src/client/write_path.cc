@@ -99,7 +99,8 @@ Task<Result<std::unique_ptr<StoredChunk>>> WritePath::store_chunk(ShardId shard_
   const bool is_small = data.data.size() <= kMaxWaitingChunkBytes;
   RIDGE_CO_TRY(co_await chunk->upload.store(layout, std::move(data)));
   const Duration timeout = std::min(last_commit_duration_ / kRedundancyWaitDivisor, kMaxRedundancyWait);
-  if (is_small && timeout >= kMinRedundancyWait) co_await with_timeout(timeout, chunk->upload.wait_for_redundancy());
+  if (is_small && timeout >= kMinRedundancyWait)
+    co_await with_timeout(timeout, chunk->upload.wait_for_redundancy());
   co_return chunk;
 }
 

@@ -50,7 +50,8 @@ void RequestSpinner::record_request(const fuse_in_header& header) {
   if (pause < kMaxSpinTime) {
     caller->score = std::min(caller->score + 1, kMaxScore);
   } else {
-    caller->score = pause < kLongPauseTime ? std::min(caller->score, caller->score / 2) : kScoreAfterLongPause;
+    caller->score =
+        pause < kLongPauseTime ? std::min(caller->score, caller->score / 2) : kScoreAfterLongPause;
   }
   caller->pending_request_id = header.unique;
 }

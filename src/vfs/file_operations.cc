@@ -210,11 +210,10 @@ Task<Status> write_at_possible_size(Request& request, FileHandle& handle, FileIn
   const auto is_not_at_end = [&](const Status& status) {
     return status.has_error_code(ErrorCode::kInterrupted) && !request.is_abandoned();
   };
-  // The only writer asks the shard for the size once, unless it has created the file. That costs more than the
-  // flags of a file's only write.
-  // Unlike an append, a write to two chunks can take two commits.
-  if ((offset > 0 || handle.file.get_open_lease().is_new_file) && offset == handle.file.get_cached_attributes().size &&
-      offset % kChunkSize + data.size() <= kChunkSize &&
+  // The only writer asks the shard for the size once, unless it has created the file. That costs more than
+  // the flags of a file's only write. Unlike an append, a write to two chunks can take two commits.
+  if ((offset > 0 || handle.file.get_open_lease().is_new_file) &&
+      offset == handle.file.get_cached_attributes().size && offset % kChunkSize + data.size() <= kChunkSize &&
       get_range_leases(request).has_whole_file(transfer.inode_id)) {
     const Status status = co_await write(WriteKind::kAtPossibleSize);
     if (!is_not_at_end(status)) co_return status;

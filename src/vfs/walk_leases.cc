@@ -109,8 +109,7 @@ Task<> WalkTracker::count_directory_check(Thread thread, InodeId inode_id) {
 bool WalkTracker::has_checked_create(const Walk& walk, const DirectoryChecks& checks) const {
   return checks.node_id == walk.node_id && checks.register_hash == walk.call.register_hash &&
          checks.count == 2 + walk.call.path.components.back().dot_count &&
-         checks.permissions == walk.permissions &&
-         get_time() < checks.start_time + kLeasedNameTimeout &&
+         checks.permissions == walk.permissions && get_time() < checks.start_time + kLeasedNameTimeout &&
          !kernel_leases_.get_names().has_names(walk.directory_id);
 }
 

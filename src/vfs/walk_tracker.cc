@@ -81,12 +81,14 @@ const Attributes* WalkTracker::find_repeatable_attributes(const Walk& walk, Node
   const Attributes* directory = use_attributes(walk, walk.name_index, node_id);
   if (directory == nullptr || walk.must_be_repeated) return nullptr;
   // The shard checks the permissions of a change itself.
-  return walk.stage == Stage::kFinished || get_permissions(*directory) == walk.permissions ? directory : nullptr;
+  return walk.stage == Stage::kFinished || get_permissions(*directory) == walk.permissions ? directory
+                                                                                           : nullptr;
 }
 
 // Answers another getattr of a directory that the walk has reached.
 WalkTracker::GetattrResult WalkTracker::repeat_attributes(Walk& walk, NodeId node_id) const {
-  if (const Attributes* directory = find_repeatable_attributes(walk, node_id)) return std::optional(*directory);
+  if (const Attributes* directory = find_repeatable_attributes(walk, node_id))
+    return std::optional(*directory);
   walk.stage = Stage::kUnknown;
   if (!walk.needs_validation) return std::optional<Attributes>();
   return refuse_walk(walk);
