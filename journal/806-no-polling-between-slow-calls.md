@@ -1,6 +1,6 @@
 # No polling for callers that mostly wait
 
-**Problem.** The mount [polls](341-fuse-round-trips.md) once a thread has sent 16 requests less than 1 ms apart. One `open` by a path 8 deep has 18.
+**Problem.** The mount [polls](341-fuse-round-trips.md) once a thread has sent 16 requests less than 1 ms apart. One `open` by a path 8 deep has 19.
 So on a host with an idle CPU, the mount began to poll at the end of each walk, and went on for 1 ms while the create waited for its shard. A reply thread did the same.
 The client hosts of [690](690-where-the-time-goes.md) were 27 to 39% idle, and a rank waited 50 ms for a create. Earlier measurements missed it, because their hosts had no idle CPU.
 
