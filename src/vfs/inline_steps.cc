@@ -11,10 +11,9 @@
 
 namespace ridge {
 
-// False if Request::wait_for_admission() might wait.
+// A cap delays each request. The other waits of Request::wait_for_admission() concern no reply from memory.
 bool Dispatcher::allows_inline_steps() const {
-  return context_.lost_lock_release_count == 0 &&
-         !context_.client.get_connection().get_rate_limiter().has_limits();
+  return !context_.client.get_connection().get_rate_limiter().has_limits();
 }
 
 bool Dispatcher::try_inline_getattr(const KernelRequest& request) {
