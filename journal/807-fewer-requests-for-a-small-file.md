@@ -15,10 +15,16 @@ A chunk of up to 256 KiB waits for a quarter of the duration of the client's las
 | With it; 16 ranks, and commits near that limit | 0.10, 0.24, 0.21 | 0.05, 0.16, 0.13 | 1,504, 1,366, 1,271 | 1,453, 1,234, 1,336 |
 | A simulation with commits of 50 ms, 20 files | 0.6 | 0 | | |
 
-The second row also has the other changes of 805. Without the limit, a lone writer used 4% more CPU time in three runs. At full size a commit took 43 to 79 ms.
+With commits below the limit, 0.3 remain, as before. The second row also has the other changes of 805. Without the limit, a lone writer used 4% more CPU time in three runs. At full size a commit took 43 to 79 ms.
 **The cost** is up to a quarter of a commit for each small save, while the shard is slow and the second copy's server is slower than the first's.
 
 ## The first write
 
 The first write to a file that the mount has created no longer reads the caller's registers for `RWF_APPEND`. The create's lease shows that offset 0 is the end.
 That removes one of four reads of `/proc`. It was not timed alone.
+
+## The release
+
+A release that finds no request to its shard within 5 ms is sent alone. A prototype waited for as long as the file's commit had taken, up to 100 ms.
+That left 0.35, 0.37 and 0.33 releases for a file instead of 0.76, 0.77 and 0.76, and the mount used 1,862, 1,824 and 1,537 µs instead of 1,953, 1,956 and 1,652.
+A mount that stops within that time delays the file's next writer until its session expires. The prototype was not tested, and is not part of the product.
