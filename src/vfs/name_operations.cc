@@ -331,6 +331,7 @@ Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry,
     const NodeLink node_link{request.get_node_id(), link.name};
     const InodeId inode_id = reply->attributes.inode_id;
     const TargetKind kind = co_await classify_target(request, link, inode_id);
+    if (kind == TargetKind::kReplaceable) context.rename_cycles.keep_source(lookup);
     retry.is_target_nonempty = kind == TargetKind::kNonempty;
     retry.directory_node_id = kind == TargetKind::kReplaceable
                                   ? context.directory_nodes.add_temporary_node(node_link, inode_id)
@@ -473,6 +474,7 @@ Task<Status> handle_lookup(Request& request, Link link, LeasedNames leased_names
   if (reply && lookup.source &&
       context.thread_lookups.repeats_previous_result(request.get_thread_id(), reply->attributes.inode_id) &&
       co_await context.inspector.may_rename(request.get_thread_id())) {
+    context.rename_cycles.keep_source(lookup);
     co_await reply_with_directory(
         request, reply->attributes,
         context.directory_nodes.add_temporary_node(lookup.link, reply->attributes.inode_id));

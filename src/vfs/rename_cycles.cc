@@ -59,6 +59,19 @@ RenameCycleDetector::Retry* RenameCycleDetector::count_retry_request(pid_t threa
   return &retry;
 }
 
+void RenameCycleDetector::keep_source(const Lookup& lookup) {
+  if (lookup.source) last_links_.insert(lookup.thread_id, *lookup.source);
+}
+
+void RenameCycleDetector::record_failed_move(pid_t thread_id, const NodeLink& destination) {
+  last_links_.erase(thread_id);
+  if (!names_.get_leases().is_enabled() || is_counting_requests(thread_id)) return;
+  Retry& retry = retries_.find_or_insert(thread_id);
+  retry = {.refused_link = destination,
+           .remaining_request_count = kMaxRetryRequestCount,
+           .unleased_end_time = retry.unleased_end_time};
+}
+
 void RenameCycleDetector::record_rename(pid_t thread_id) {
   last_links_.erase(thread_id);
   if (retries_.find(thread_id) != nullptr) retries_.find_or_insert(thread_id).remaining_request_count = 0;

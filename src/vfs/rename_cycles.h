@@ -53,6 +53,12 @@ class RenameCycleDetector {
     const Retry* retry = retries_.find(thread_id);
     return retry != nullptr && retry->remaining_request_count > 0;
   }
+  // Gives the thread's next lookup the source of `lookup` too. Call it before a reply that may invalidate the
+  // kernel's entry of `lookup.link`, because the kernel then repeats the lookup.
+  void keep_source(const Lookup& lookup);
+  // The kernel repeats the thread's path walk, and would return a second ESTALE to the caller. The lookups up
+  // to `destination` are those of path components, so none is refused for a leased source.
+  void record_failed_move(pid_t thread_id, const NodeLink& destination);
   // Call it for each FUSE_RENAME.
   void record_rename(pid_t thread_id);
   // Call it for each getattr, before anything is read from DirectoryNodes.
@@ -72,8 +78,8 @@ class RenameCycleDetector {
     NodeLink refused_link;
     std::vector<Nesting> nestings;
   };
-  // The kernel's repetition of a refused call, which looks up each name. A pause of the mount or of a shard
-  // can make it last for any time, so its requests show its end.
+  // The kernel's repetition of a refused call or path walk, which looks up each name. A pause of the mount or
+  // of a shard can make it last for any time, so its requests show its end.
   struct Retry {
     NodeLink refused_link;
     uint32_t remaining_request_count = 0;  // Zero once it has ended.

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 from harness import repeat_in_background
-from known_issues import check_outcome, mark_known_issue
 from mount_support import mount_in_foreground, open_descriptor, pause_processes, start_python
 from test_mount_move_beside_rename import RENAMER_SCRIPT
 
@@ -25,7 +24,6 @@ def try_rename(source: Path | str, target: Path, source_descriptor: int | None =
     return "renamed"
 
 
-@mark_known_issue("the repeated lookup of the target returns no temporary node", is_deterministic=False)
 @pytest.mark.parametrize("mode", ["noleases", "leases"])
 def test_rename_to_the_same_name_outlasts_a_pause(start_cluster, mount_point, mode: str) -> None:
     """The two paths lead through two nodes of the parent, and the kernel has an entry of the target."""
@@ -50,10 +48,9 @@ def test_rename_to_the_same_name_outlasts_a_pause(start_cluster, mount_point, mo
             with pause_processes(mount_process.pid):
                 time.sleep(PAUSE_S)
     assert all(os.listdir(other_root / str(index)) == ["name"] for index in range(CALLER_COUNT))
-    check_outcome(results, {"renamed"})
+    assert results == {"renamed"}
 
 
-@mark_known_issue("the cycle check refuses a walk that has used its retry", is_deterministic=False)
 def test_walk_that_repeats_after_a_failed_move_is_not_refused(start_cluster) -> None:
     """The kernel has a leased name below the moved directory, in a child that is no longer there."""
     cluster = start_cluster(storage_count=1)
@@ -69,5 +66,5 @@ def test_walk_that_repeats_after_a_failed_move_is_not_refused(start_cluster) -> 
                 (other_top / "moved").rename(other_top / "new/moved")
                 for _ in range(20):
                     os.stat("leased", dir_fd=child)
-                check_outcome(try_rename(top / "new/moved/source", top / "target"), "renamed")
+                assert try_rename(top / "new/moved/source", top / "target") == "renamed"
             assert (other_top / "target").is_dir()
