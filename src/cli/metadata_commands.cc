@@ -186,6 +186,10 @@ Task<Result<ExitCode>> override_replicas(const GlobalOptions& global, const Over
   RIDGE_CO_ASSIGN(const std::vector<ReplicaReport> replicas, co_await query_replicas(client, options));
   const auto has_leader = [&](ShardId shard_id) {
     return std::ranges::any_of(replicas, [&](const ReplicaReport& replica) {
+      // A sole voter whose disk the targets have exposed as old is elected, but does not serve.
+      if (arguments.should_force_sole_voter && replica.node_name == arguments.node_name &&
+          replica.group.voters.size() == 1 && !replica.is_serving)
+        return false;
       return replica.group.shard_id == shard_id && replica.group.leader_id != MetaNodeId{};
     });
   };

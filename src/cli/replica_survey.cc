@@ -39,7 +39,8 @@ Task<Result<NodeReport>> query_node(RpcClient& client, Address node_address, boo
     thread_count = std::clamp(reply.thread_count, 1U, kMaxMetaThreadCount);
     for (GroupStatus& group : reply.groups) {
       for (const GroupMember& voter : group.voters) add_peer_address(report, voter.address, thread_index);
-      report.replicas.push_back({reply.name, address, std::move(group)});
+      const bool is_serving = std::ranges::count(reply.served_shards, group.shard_id) > 0;
+      report.replicas.push_back({reply.name, address, std::move(group), is_serving});
     }
   }
   if (should_add_candidates) co_await add_leader_candidates(client, node_address, thread_count, report);

@@ -9,6 +9,7 @@ struct ReplicaReport {
   std::string node_name;
   Address address;
   GroupStatus group;
+  bool is_serving = false;
 };
 
 struct ReplicaSurvey {

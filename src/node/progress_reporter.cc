@@ -136,8 +136,11 @@ void ProgressReporter::evaluate_answers() {
     were_all_asked &= targets_[target->id].was_asked;
     if (!targets_[target->id].has_answered) silent_ids.push_back(target->id);
   }
+  // The sole voter of a later incarnation may run on another host, with the same node id.
+  const bool has_later_incarnation = witnessed_progress_.incarnation > initial_progress_.incarnation;
   const bool has_newer_replicas =
-      is_disk_old() && witnessed_progress_.sole_voter_id != initial_progress_.sole_voter_id;
+      has_later_incarnation ||
+      (is_disk_old() && witnessed_progress_.sole_voter_id != initial_progress_.sole_voter_id);
   if (is_disk_old() && !has_newer_replicas && silent_ids.empty()) {
     RIDGE_RECORD_BRANCH("sole voter's old disk started an incarnation");
     spdlog::error(
@@ -154,7 +157,13 @@ void ProgressReporter::evaluate_answers() {
   if (confirmed_.is_set()) return host_.end_term(shard_id_, /*should_start_incarnation=*/false);
   if (get_time() < warning_time_) return;
   warning_time_ = get_time() + kWarningInterval;
-  if (has_newer_replicas) {
+  if (has_later_incarnation) {
+    spdlog::warn(
+        "group {} waits, because a target knows incarnation {}, so this disk is from before a restore or an "
+        "override; start the nodes with the later disks, or run 'ridge metadata override --sole-voter' if "
+        "those are destroyed",
+        shard_id_, witnessed_progress_.incarnation);
+  } else if (has_newer_replicas) {
     spdlog::warn(
         "group {} waits for the other metadata nodes, because a target proves that this disk is from "
         "before they joined; start them, or run 'ridge metadata override --sole-voter' if they are destroyed",

@@ -46,16 +46,24 @@ def grow_to_three_nodes(cluster):
     cluster.run("metadata", "wait")
 
 
-def wait_for_recorded_growth(cluster):
-    """Waits until each target has stored that the root group, the first in its file, has no sole voter."""
-    def has_growth(target_directory):
+def wait_for_root_progress(cluster, expected_field_numbers, description):
+    """Waits until each target has stored a GroupProgress of the root group with those nonzero fields."""
+    def has_progress(target_directory):
         path = target_directory / "witness"
         progress = next(list_field_values(path.read_bytes()[4:], 3), b"") if path.exists() else b""
         field_numbers = [number for number in range(1, 6) if list(list_field_values(progress, number))]
-        return field_numbers == [3]  # GroupProgress::configuration_epoch.
+        return field_numbers == expected_field_numbers
 
-    wait_until(lambda: all(map(has_growth, cluster.directory.glob("storage-*/target-*"))),
-               "the targets have stored the growth")
+    wait_until(lambda: all(map(has_progress, cluster.directory.glob("storage-*/target-*"))), description)
+
+
+def wait_for_recorded_growth(cluster):
+    wait_for_root_progress(cluster, [3], "the targets have stored the growth")  # configuration_epoch.
+
+
+def wait_for_recorded_restore(cluster):
+    # The fields are incarnation, sole_voter_id and index.
+    wait_for_root_progress(cluster, [2, 4, 5], "the targets have stored the restore")
 
 
 def write_old_contents(cluster):
@@ -291,6 +299,25 @@ def test_disk_from_before_the_growth_with_its_old_configuration(start_cluster, t
     assert_new_contents(cluster)
 
 
+def test_disk_from_before_the_growth_serves_after_an_override(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    write_old_contents(cluster)
+    copy_disk(cluster, "meta-0", tmp_path)
+    grow_to_three_nodes(cluster)
+    wait_for_recorded_growth(cluster)
+    cluster.run_local("wipe", "meta-0", "meta-1", "meta-2")
+    shutil.copytree(tmp_path / "meta-0", cluster.directory / "meta-0", dirs_exist_ok=True)
+    configure_only_first_node(cluster)
+    log_offset = len(read_log(cluster, "meta-0"))
+    spawn_meta_node(cluster, "meta-0")
+    wait_for_refusal(cluster, log_offset)
+    force_sole_voter(cluster)
+    assert [cluster.read_file(path) for path in PATHS] == [b"old contents"] * len(PATHS)
+    result = cluster.run("metadata", "override", "meta-0", "--config", cluster.directory / "node.toml",
+                         "--sole-voter", "--accept-data-loss", "--shard", 0, exit_code=1)
+    assert b"without a leader" in result.stderr
+
+
 def test_overwrite_on_a_disk_from_before_the_growth(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=2, has_trash=False)
     contents = os.urandom(200_000)
@@ -322,6 +349,58 @@ def test_overwrite_on_a_disk_from_before_the_growth(start_cluster, tmp_path):
         spawn_meta_node(cluster, name)
     cluster.run("metadata", "wait")
     assert cluster.read_file("/file") == contents
+
+
+def start_disk_from_before_a_restore(start_cluster, tmp_path):
+    """Leaves meta-0 waiting with its former disk. The restored disk is in `tmp_path / "restored-disk"`."""
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    cluster.run("mkdir", "ridge:/directory")
+    cluster.run("backup", "create", tmp_path / "backup")
+    copy_disk(cluster, "meta-0", tmp_path)
+    cluster.restore_backup(tmp_path / "backup")
+    wait_for_recorded_restore(cluster)
+    cluster.run_local("kill", "meta-0")
+    os.rename(cluster.directory / "meta-0", tmp_path / "restored-disk")
+    shutil.move(tmp_path / "meta-0", cluster.directory / "meta-0")
+    log_offset = len(read_log(cluster, "meta-0"))
+    process = spawn_meta_node(cluster, "meta-0")
+    pattern = "starts incarnation|from before a restore"
+    wait_until(lambda: re.search(pattern, read_log(cluster, "meta-0")[log_offset:]), "meta-0 has the answers")
+    assert "starts incarnation" not in read_log(cluster, "meta-0")[log_offset:]
+    return cluster, process
+
+
+def test_disk_from_before_a_restore_does_not_supersede_the_restored_disk(start_cluster, tmp_path):
+    cluster, process = start_disk_from_before_a_restore(start_cluster, tmp_path)
+    process.kill()
+    process.wait()
+    shutil.rmtree(cluster.directory / "meta-0")
+    os.rename(tmp_path / "restored-disk", cluster.directory / "meta-0")
+    cluster.run_local("kill", "storage-0")
+    spawn_meta_node(cluster, "meta-0")
+    cluster.run("stat", "ridge:/directory")
+    assert "this disk is old" not in read_log(cluster, "meta-0")
+
+
+def test_disk_from_before_a_restore_serves_after_an_override(start_cluster, tmp_path):
+    cluster, _ = start_disk_from_before_a_restore(start_cluster, tmp_path)
+    force_sole_voter(cluster)
+    cluster.write_file("/directory/file", b"contents")
+    assert cluster.read_file("/directory/file") == b"contents"
+
+
+@mark_known_issue("a sole node's old disk serves while only servers answer that were down since its copy")
+def test_old_disk_starts_with_a_server_that_was_down_since_its_copy(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    cluster.run_local("kill", "storage-0")
+    copy_disk(cluster, "meta-0", tmp_path)
+    cluster.run("mkdir", "ridge:/directory")
+    cluster.run_local("kill", "meta-0", "storage-1")
+    replace_disk(cluster, "meta-0", tmp_path)
+    spawn_meta_node(cluster, "meta-0")
+    cluster.run_local("start", "storage-0")
+    # A timeout is a correct result.
+    check_outcome(cluster.run("mkdir", "ridge:/directory", exit_code=None).returncode == 0, False)
 
 
 @pytest.mark.slow
