@@ -171,6 +171,8 @@ class PageChecker {
     const Result<GetLinksReply> reply = co_await services_.shard.get_connection().call_shard(
         get_shard_id(pair.entry.inode_id), GetLinksRequest{.inode_id = pair.entry.inode_id});
     if (reply.has_error_code(ErrorCode::kStaleHandle)) co_return false;
+    // The inode does not decode, which the check of its shard reports as a quarantine.
+    if (reply.has_error_code(ErrorCode::kCorrupt)) co_return true;
     RIDGE_CO_TRY(reply);
     co_return std::ranges::count(reply->links, pair.link) == 1;
   }

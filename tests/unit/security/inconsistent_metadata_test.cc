@@ -1,10 +1,16 @@
-// Stores records that break invariants, with the requests that only shards send to each other.
+// Stores records that break invariants, with the requests that only shards send to each other, or in
+// the stores of stopped nodes.
 
 #include "admin/cluster_admin.h"
+#include "base/key_encoding.h"
+#include "meta/keys.h"
 #include "meta/namespace/peer_messages.h"
+#include "node/meta_directory.h"
 #include "protocol/lifecycle_messages.h"
 #include "replica/consistency_monitor.h"
+#include "replica/group_store.h"
 #include "replica/stored_value.h"
+#include "replica/write_list.h"
 #include "root/records.h"
 #include "unit/security/security_fixture.h"
 
@@ -25,6 +31,37 @@ class InconsistentMetadata : public SecurityFixture {
                     co_await server->call_shard(kShardId, PrepareRequest{id, {}, std::move(changes)}));
     RIDGE_CO_TRY(co_await server->call_shard(kShardId, FinishRequest{id, vote.token}));
     co_return {};
+  }
+
+  // The node of `options` must be stopped.
+  static Task<> write_to_store(MetaNodeOptions options, uint32_t thread_index, Bytes write_list) {
+    CO_ASSERT_ASSIGN(const auto store, co_await open_thread_store(options, thread_index, open_memory_store));
+    CO_ASSERT_ASSIGN(const auto records, GroupStore::load_records(*store));
+    const GroupStore::Record& record = records.at(kShardId);
+    EXPECT_TRUE(GroupStore(*store, kShardId, record).try_apply(std::array{write_list}, record.snapshot));
+    CO_ASSERT_OK(co_await store->flush());
+  }
+
+  // Restarts all metadata nodes. No entry of the log may write `key`.
+  Task<> store_undecodable_record(std::string key) {
+    ConsistencyMonitor::should_abort = false;
+    std::string write_list;
+    append_write(write_list, key, "\xff");
+    const uint32_t thread_index = to_integer(kShardId) % cluster.get_connection().get_map()->meta_thread_count;
+    for (const std::string& name : cluster.get_meta_names()) {
+      cluster.get_host(name).kill();
+      co_await run_on_host(cluster.get_host(name), [&] {
+        return write_to_store(cluster.get_meta_options(name), thread_index, Bytes::copy_from(write_list));
+      });
+    }
+    for (const std::string& name : cluster.get_meta_names()) cluster.start_node(name);
+  }
+
+  // Its name is /damaged.
+  Task<> store_undecodable_inode() {
+    CO_ASSERT_OK(co_await start());
+    CO_ASSERT_OK(co_await commit_changes({.entry_changes = {{{kRootInode, "damaged"}, {}, {kDamagedId}}}}));
+    co_await store_undecodable_record(make_key(KeyPrefix::kInode, kDamagedId));
   }
 
   // Stores a copy of the private file's inode that needs resync, and that `damage` has changed.
@@ -119,6 +156,29 @@ SIMULATION_TEST_F(InconsistentMetadata, FailedCheckInATaskOfTheRootGroupEndsItsT
   co_await sleep_for(1s);
   EXPECT_EQ(abandoned_term_count, 1);
   EXPECT_FALSE(has_continued);
+}
+
+SIMULATION_TEST_F(InconsistentMetadata, CheckReportsAnInodeThatDoesNotDecode) {
+  co_await store_undecodable_inode();
+  CO_ASSERT_ASSIGN(const CheckReport report,
+                   co_await check_cluster(admin->get_namespace(), cluster.get_connection()));
+  EXPECT_THAT(report.violations,
+              testing::Contains(testing::HasSubstr(fmt::format("inode {} is quarantined", kDamagedId))));
+}
+
+// Known issue: see CMakeLists.txt.
+SIMULATION_TEST_F(InconsistentMetadata, DISABLED_InodeThatDoesNotDecodeCanBeRemoved) {
+  co_await store_undecodable_inode();
+  EXPECT_OK(co_await admin->get_namespace().unlink({}, kRootInode, "damaged"));
+}
+
+// Known issue: see CMakeLists.txt.
+SIMULATION_TEST_F(InconsistentMetadata, DISABLED_ShardServesBesideADamagedRecordOfNoFile) {
+  CO_ASSERT_OK(co_await start());
+  co_await store_undecodable_record(make_key(KeyPrefix::kPreparedTransaction, ShardId{2}));
+  CO_ASSERT_OK(co_await cluster.get_connection().refresh_map());
+  EXPECT_TRUE(co_await admin->get_namespace().make_directory({}, kRootInode, "directory", 0755))
+      << "the shard of the damaged record is unavailable";
 }
 
 // Each rule records the groups of its author.
