@@ -47,7 +47,8 @@ class InconsistentMetadata : public SecurityFixture {
     ConsistencyMonitor::should_abort = false;
     std::string write_list;
     append_write(write_list, key, "\xff");
-    const uint32_t thread_index = to_integer(kShardId) % cluster.get_connection().get_map()->meta_thread_count;
+    const uint32_t thread_index =
+        to_integer(kShardId) % cluster.get_connection().get_map()->meta_thread_count;
     for (const std::string& name : cluster.get_meta_names()) {
       cluster.get_host(name).kill();
       co_await run_on_host(cluster.get_host(name), [&] {
