@@ -70,16 +70,29 @@ class JobWalker {
     return {ErrorCode::kInterrupted, "the job was cancelled"};
   }
 
+  // All jobs share the budget, so steps that would only wait for a silent requester do not take it.
+  Task<Semaphore::Permit> acquire_path_permit(uint64_t path_bytes) {
+    while (true) {
+      {
+        Semaphore::Permit permit = co_await budget_.long_path_bytes.acquire(path_bytes);
+        if (!is_requester_silent_ || job_.is_cancelled) co_return permit;
+      }
+      if (co_await run_.confirm_requester()) is_requester_silent_ = false;
+    }
+  }
+
   template <typename Request>
   Task<Result<typename Request::Reply>> call_shard(ShardId shard_id, const JobDirectory& directory,
                                                    const Request& step) {
     Semaphore::Permit permit;
     if (operation_.changes_tree && directory.path_bytes > kMaxShortPathBytes)
-      permit = co_await budget_.long_path_bytes.acquire(directory.path_bytes);
+      permit = co_await acquire_path_permit(directory.path_bytes);
     if (job_.is_cancelled) co_return record_cancellation();
     Request request = step;
     request.scope = make_scope(directory);
-    co_return co_await services_.shard.get_connection().call_shard(shard_id, request);
+    auto reply = co_await services_.shard.get_connection().call_shard(shard_id, request);
+    is_requester_silent_ |= reply.has_error_code(ErrorCode::kWouldBlock);
+    co_return reply;
   }
 
   // Repeats `request` until the shard that has `position` answers. Returns kInterrupted after a cancellation.
@@ -190,6 +203,7 @@ class JobWalker {
   const TreeOperation& operation_ = *find_tree_operation(job_.kind);
   absl::node_hash_map<ShardId, ShardWindow> windows_;
   InodeSet linked_file_ids_;
+  bool is_requester_silent_ = false;  // A step has timed out waiting for it, and it is not confirmed yet.
 };
 
 }  // namespace
