@@ -82,5 +82,25 @@ SIMULATION_TEST_F(SharedLocks, SeparateRecordsBlockAnUpgradeUntilTheirSessionEnd
                ErrorCode::kWouldBlock);
 }
 
+SIMULATION_TEST_F(SharedLocks, DISABLED_ReleaseOfALostLockDoesNotRewriteTheOthers) {
+  constexpr uint64_t kOwnerCount = 5000;
+  CO_ASSERT_OK(co_await start());
+  const InodeId file_id = co_await create_file(kRootInode, "file");
+  std::vector<uint64_t> owner_ids;
+  for (uint64_t index = 0; index < kOwnerCount; ++index) {
+    // Random, as those of the kernel are, so that the log does not compress them.
+    owner_ids.push_back(get_runtime().get_random()());
+    CO_ASSERT_OK(co_await names->set_lock(kRoot, file_id, make_flock(LockMode::kShared, owner_ids.back())));
+  }
+  // The deletion of the file revokes its locks, as an exclusive lock does after the session has expired.
+  CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, "file"));
+  const uint64_t previous_bytes = simulator.get_network().get_sent_bytes();
+  EXPECT_ERROR(co_await names->set_lock(kRoot, file_id, make_flock(LockMode::kUnlocked, owner_ids.front())),
+               ErrorCode::kIo);
+  const uint64_t sent_bytes = simulator.get_network().get_sent_bytes() - previous_bytes;
+  if (!testing::Test::HasFailure())
+    EXPECT_LT(sent_bytes, kOwnerCount * sizeof(uint64_t)) << "a release rewrote all lost locks of its session";
+}
+
 }  // namespace
 }  // namespace ridge
