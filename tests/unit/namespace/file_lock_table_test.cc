@@ -99,7 +99,8 @@ SIMULATION_TEST_F(SharedLocks, DISABLED_ReleaseOfALostLockDoesNotRewriteTheOther
                ErrorCode::kIo);
   const uint64_t sent_bytes = simulator.get_network().get_sent_bytes() - previous_bytes;
   if (!testing::Test::HasFailure())
-    EXPECT_LT(sent_bytes, kOwnerCount * sizeof(uint64_t)) << "a release rewrote all lost locks of its session";
+    EXPECT_LT(sent_bytes, kOwnerCount * sizeof(uint64_t))
+        << "a release rewrote all lost locks of its session";
 }
 
 }  // namespace
