@@ -25,7 +25,7 @@ The rule is an option of a call, which `call_shard` and `call_target` set. A loa
 | Loop | Rule | Why |
 | --- | --- | --- |
 | `call_shard` | The 60 s grow by the time that an attempt spent behind progress | A restart would never end: beside other traffic, nearly each attempt has an earlier call that finishes |
-| `BlobWriter` | The 60 s restart at the last progress of a put that failed, and at `kBusy` | A server that restarts after 80 s of upload must get its 60 s. Successful puts do not count, or immediate sync would upload forever beside a dead domain |
+| `BlobWriter` | The 60 s restart at the last progress of a put that failed, at most [four times](bugs/writer-retries-failing-puts-forever.md), and at `kBusy` | A server that restarts after 80 s of upload must get its 60 s. Successful puts do not count, or immediate sync would upload forever beside a dead domain |
 
 The silence timeouts are unchanged, so a dead peer is detected as before.
 

@@ -31,6 +31,8 @@ constexpr int kMaxMoveCount = 3;
 constexpr uint64_t kMinRankedUnitSize = kMiB;
 constexpr size_t kRankedTargetCount = 4;
 constexpr Duration kSpaceQueryTimeout = 5s;
+// A put can make progress and then fail in every attempt, as on a link that corrupts or resets it.
+constexpr int kMaxRetryRestartCount = 4;
 
 // True if the failure belongs to the target, so that another one may succeed.
 bool is_target_failure(ErrorCode code) {
@@ -82,6 +84,13 @@ Task<bool> start_rebalancing(ClusterConnection& connection) {
   const auto reply = co_await with_timeout(
       kSpaceQueryTimeout, connection.call_shard(kRebalancingShard, StartRebalancingRequest{}));
   co_return reply.has_value() && reply->has_value() && (*reply)->is_rebalancing;
+}
+
+void restart_retry_period(RetryState& state, TimePoint busy_time, TimePoint progress_time) {
+  state.start_time = std::max(state.start_time, busy_time);
+  if (progress_time <= state.start_time || state.restart_count == kMaxRetryRestartCount) return;
+  state.start_time = progress_time;
+  ++state.restart_count;
 }
 
 Task<> wait_to_retry(Backoff& backoff, bool has_purge_ended) {
@@ -349,8 +358,8 @@ Task<Status> BlobWriter::store_with_failover(Stripe& stripe, ChunkPlacement& pla
       // A full cluster is reported as full even if some server is also down.
       if (!target_error || target_error->code != ErrorCode::kNoSpace) target_error = error;
       stripe.has_busy_target |= error.code == ErrorCode::kBusy;
-      stripe.progress_time = std::max(
-          stripe.progress_time, error.code == ErrorCode::kBusy ? get_time() : puts[index].progress_time);
+      if (error.code == ErrorCode::kBusy) stripe.busy_time = get_time();
+      stripe.progress_time = std::max(stripe.progress_time, puts[index].progress_time);
       if (error.code == ErrorCode::kNoSpace) stripe.full_target_ids.push_back((*choices)[index].target_id);
       if (error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kBusy)
         full_target_ids.push_back((*choices)[index].target_id);
@@ -392,8 +401,8 @@ Task<bool> BlobWriter::request_trash_purge(Stripe& stripe, const ChunkPlacement&
 Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> units, ChunkPlacement& placement,
                                                     BlobIdSource& blob_ids, StoreOptions options) {
   options.redundancy_bytes = divide_rounding_up(options.redundancy_bytes, units.size());
-  TimePoint start_time = get_time();
-  TimePoint& retry_start_time = options.retry_start_time != nullptr ? *options.retry_start_time : start_time;
+  RetryState own_retry_state;
+  RetryState& retry_state = options.retry_state != nullptr ? *options.retry_state : own_retry_state;
   Stripe stripe{std::move(units)};
   // An attempt fails for good only if it began when no shard was freeing space.
   bool may_gain_space = true;
@@ -420,9 +429,9 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
     const bool has_no_target = error.code == ErrorCode::kRefused && options.allows_weak_placement;
     // Overload delays a write, but does not fail it.
     if (error.code != ErrorCode::kNoSpace)
-      retry_start_time = std::max(retry_start_time, stripe.progress_time);
+      restart_retry_period(retry_state, stripe.busy_time, stripe.progress_time);
     if (!has_no_target && !is_target_failure(error.code)) co_return error;
-    if (get_time() >= retry_start_time + options.retry_period) co_return error;
+    if (get_time() >= retry_state.start_time + options.retry_period) co_return error;
     may_gain_space |= has_trash;
     if (error.code != ErrorCode::kNoSpace || stripe.has_busy_target || has_trash) continue;
     if (!may_gain_space) co_return error;

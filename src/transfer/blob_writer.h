@@ -26,6 +26,13 @@ class BlobIdSource {
 
 using ReceiptList = absl::InlinedVector<std::pair<BlobId, BlobReceipt>, 2>;
 
+// The start of StoreOptions::retry_period. It advances whenever a target is busy, and a limited number of
+// times to the last progress of a put that has failed.
+struct RetryState {
+  TimePoint start_time = get_time();
+  int restart_count = 0;  // The advances for failed puts.
+};
+
 struct StoreOptions {
   IoClass io_class = IoClass::kClient;
   // The size of the copies and parity of these units that will be stored after their commit, in total.
@@ -34,9 +41,7 @@ struct StoreOptions {
   bool allows_weak_placement = false;
   // How long to keep trying once every writable target has failed, or while the cluster is freeing space.
   Duration retry_period{};
-  // If set, `retry_period` counts from this time instead of the call's start. The writer advances it whenever
-  // a put that fails had made progress, or its target was busy.
-  TimePoint* retry_start_time = nullptr;
+  RetryState* retry_state = nullptr;  // If set, several calls share one `retry_period`.
   std::span<const TargetId> excluded_target_ids;
   // The failure domains that the protected chunk needs. Weak placement requires free space in that many.
   uint32_t domain_count = 0;
@@ -92,6 +97,7 @@ class BlobWriter {
     std::vector<TargetId> full_target_ids;       // Those that answered kNoSpace in the last attempt.
     int move_count = 0;                          // The attempts that left a slow target.
     TimePoint progress_time = TimePoint::min();  // The last progress of a put that has failed.
+    TimePoint busy_time = TimePoint::min();      // Of the last kBusy.
     uint64_t purge_round_id = 0;                 // See reclaim_trash().
   };
 

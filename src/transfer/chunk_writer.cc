@@ -121,9 +121,9 @@ Task<Status> ChunkUpload::store_protected(const FileLayout& layout, const ByteCh
   StoreOptions options = make_store_options(layout);
   options.domain_count = get_required_domain_count(layout, data.size());
   options.can_place_again = true;
-  TimePoint retry_start_time = get_time();
+  RetryState retry_state;
   options.retry_period = kStoreRetryPeriod;
-  options.retry_start_time = &retry_start_time;
+  options.retry_state = &retry_state;
   for (Backoff backoff(50ms, 500ms);; co_await backoff.wait()) {
     Status status = check_writable_domains(*writer_.connection.get_map(), options.domain_count);
     if (status) {
@@ -134,7 +134,7 @@ Task<Status> ChunkUpload::store_protected(const FileLayout& layout, const ByteCh
     }
     if (!status.has_error_code(ErrorCode::kRefused) && !status.has_error_code(ErrorCode::kUnreachable))
       co_return status;
-    if (get_time() < retry_start_time + kStoreRetryPeriod) continue;
+    if (get_time() < retry_state.start_time + kStoreRetryPeriod) continue;
     const Error error =
         make_error(ErrorCode::kUnreachable,
                    "immediate sync waited {} s for {} failure domains: {}; see 'ridge server list'",

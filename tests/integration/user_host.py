@@ -52,13 +52,14 @@ class UserHost:
 
 
 @contextlib.contextmanager
-def mount_for_users(cluster: Cluster) -> Iterator[UserHost]:
+def mount_for_users(cluster: Cluster, config_lines: str = "") -> Iterator[UserHost]:
     with tempfile.TemporaryDirectory() as name:
         host = UserHost(cluster, Path(name))
         host.directory.chmod(0o755)
         host.root.mkdir()
         shutil.copy(RIDGE, host.program)
         host.key_id = host.create_key(host.config_path, "--role", "mount", "--name", "node7")
+        host.config_path.write_text(config_lines + host.config_path.read_text())
         cluster.run("mount", "--config", host.config_path, host.root)
         try:
             yield host

@@ -34,6 +34,14 @@ class Overload : public FileCluster {
     co_await expect_contents(files);
   }
 
+  Task<> restart_server_repeatedly(Duration interval) {
+    while (true) {
+      co_await sleep_for(interval);
+      cluster->get_host("storage-0").crash();
+      cluster->start_node("storage-0");
+    }
+  }
+
   std::vector<TestFile> files;
 };
 
@@ -58,6 +66,19 @@ SIMULATION_TEST_F(Overload, WriterOutlastsARestartAfterALongWait) {
   cluster->start_node("storage-0");
   co_await puts.join();
   co_await expect_contents(files);
+}
+
+// Each attempt makes progress, and none can finish between two restarts.
+SIMULATION_TEST_F(Overload, WriterFailsIfEachPutFailsAfterProgress) {
+  co_await start_cluster({.storage_count = 1});
+  simulator.get_network().set_send_rate("test", 50'000, SimulatedNetwork::Queueing::kFair);
+  TaskGroup restarts;
+  restarts.spawn(restart_server_repeatedly(20s));
+  const PutOptions options{.policy = kOneMirror};
+  const Bytes contents = Bytes::copy_from(make_random_bytes(kChunkSize));
+  const auto result = co_await with_timeout(10min, client->put_file({}, "file", contents, options));
+  EXPECT_TRUE(result.has_value()) << "put_file has not returned";
+  EXPECT_FALSE(result.has_value() && result->has_value());
 }
 
 SIMULATION_TEST_F(Overload, WriterWaitsForBusyDisks) {
