@@ -20,6 +20,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [270](270-request-limits.md) No request may abort a server
 - [362](362-inline-transfers.md) Disk transfers on the event loop (rejected)
 - [363](363-huge-pages.md) Huge pages for code and heap
+- [790](790-timeouts-and-progress.md) Timeouts count the time without progress
 
 ## Layouts, writes and saves
 
@@ -77,6 +78,8 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [531](531-pools.md) Pools
 - [532](532-domain-assignment.md) Keeping the fault tolerance on few failure domains
 - [720](720-unfinished-conversions.md) Where a conversion keeps its state, and what counts as protected
+- [785](785-waits.md) Waits under overload
+- [807](807-fewer-requests-for-a-small-file.md) Fewer metadata requests for a small file
 
 ## Storage servers
 
@@ -122,6 +125,9 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [700](700-failed-checks-on-a-leader.md) A failed check on a shard's leader
 - [750](750-old-sole-voter.md) Telling an old sole voter from a current one
 - [771](771-permissions-after-a-restore.md) Permissions after a restore
+- [811](811-overwrites-in-the-buffer.md) Overwrites in the write buffer
+- [815](815-quarantined-files.md) Failed checks outside requests
+- [816](816-progress-on-the-targets.md) The targets expose a sole voter's old disk
 
 ## Namespace, sessions, leases and locks
 
@@ -161,6 +167,9 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [610](610-lifecycle-rules.md) Lifecycle rules
 - [730](730-no-deferred-creates.md) Deferred creates are removed
 - [772](772-trash-clocks.md) The clocks of the trash
+- [791](791-trash-purge-rounds.md) A round of trash purges waits only for its own deletions
+- [795](795-speed-of-a-removal.md) The speed of a removal, alone and beside a burst
+- [801](801-shares-of-shared-state.md) A share of the space, the trash and the audit log for each user
 
 ## The mount
 
@@ -205,6 +214,9 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [491](491-one-request-for-a-call.md) One request for a call
 - [710](710-abandoned-requests.md) The handlers of killed callers
 - [731](731-names-decided-in-the-mount.md) The mount depends less on the kernel's retry
+- [800](800-fences-for-each-user.md) Fence a lock's users, not its mount
+- [805](805-walk-steps-without-handlers.md) Steps of a path walk without a handler
+- [806](806-no-polling-between-slow-calls.md) No polling for callers that mostly wait
 
 ## Security
 
@@ -252,6 +264,8 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [602](602-forty-million-files.md) 40 million files, on one machine and on separate ones
 - [690](690-where-the-time-goes.md) Where the time of the main job goes
 - [620](620-commands-without-a-key.md) Commands without a key
+- [810](810-counts-of-a-small-file.md) What a small file costs the metadata nodes (H0, H3, H11)
+- [820](820-where-the-time-goes.md) Where the time goes after the speed work
 
 ## Simulation and independent checks
 
