@@ -8,6 +8,12 @@ At a load of over 150, 6 of about 3,800 seeds gave ESTALE, five of them with 20 
 | A rename to the same name through two nodes of its parent, whose retry waits for over 2 s | The [temporary node](rename-to-same-name-marks-directory-as-dead.md) invalidates the kernel's entry of the target. The kernel repeats that lookup, which then had no `Lookup::source` and returned the ordinary node. The retry was refused likewise once the mount no longer recognized it | After a reply with that temporary node, the cycle detector keeps the source as the thread's last link |
 | With leases, a path of a rename leads through a moved directory while the kernel's rename mutex is taken | The failed move of the node uses the walk's retry. The cycle check took a lookup of that retry for the target of a leased source, and refused it | A failed move starts a retry in the cycle detector, as a refusal does. It ends with the request after the lookup of the moved directory |
 
+**A third cause.** With both fixes, 36 callers beside pauses of 2.2 s got ESTALE in 3 of about 25,000 calls, one of them an `open`. Each had waited for a pause, and its path had two moved directories.
+The mount took a thread's requests for the kernel's retry for 2 s after a failed move, and makes no move in a retry. After the pause it tried the second move, which failed too.
+`RetryClock` now counts those 2 s in ticks of the mount's thread, so a pause counts as 0.1 s. The exclusion of a retry from the walk tracker's memory uses the same clock.
+
+**Remaining.** By the code, a shard that delays a retry for over 2 s has the effect that the pause had.
+
 **Rejected.** Suspending directory caching before the move, and ignoring leased sources until that suspension ends. A pause of the mount outlasts it.
 
 **Cost.** With leases, a move that the kernel has not made suspends directory caching for 2 s. Speed was not measured.

@@ -33,6 +33,7 @@
 #include "vfs/rename_cycles.h"
 #include "vfs/rename_races.h"
 #include "vfs/request_set.h"
+#include "vfs/retry_clock.h"
 #include "vfs/special_inode_table.h"
 #include "vfs/step_batcher.h"
 #include "vfs/stream_detector.h"
@@ -104,7 +105,7 @@ struct ThreadCredentials {
 
 // The kernel's only repetition of a call after ESTALE.
 struct Retry {
-  TimePoint start_time;
+  RetryClock::Tick end_tick = 0;
   bool has_reserved_name = false;
   NodeId directory_node_id = 0;        // Its last lookup has found this directory.
   bool has_fetched_directory = false;  // A getattr has followed that lookup.
@@ -142,7 +143,8 @@ struct MountContext {
   ThreadLookups thread_lookups;
   DirectoryRefresher directory_refresher{directory_nodes, monitored_cache, inspector,
                                          refresher.get_directory_path()};
-  WalkTracker walks{client, inspector, directory_nodes, kernel_leases};
+  RetryClock retry_clock;
+  WalkTracker walks{client, inspector, directory_nodes, kernel_leases, retry_clock};
   OwnerWatcher owners{client, inspector, refresher, directory_nodes, directory_refresher, walks};
   KernelLeases kernel_leases{client.get_namespace(), kernel_cache, inspector, directory_nodes, walks};
   PermissionCheckDetector permission_checks{inspector};

@@ -99,7 +99,7 @@ void Request::cancel_untried_move(std::string_view name) {
 
 std::optional<Retry> Request::find_retry() const {
   const Retry* retry = context_.retries.find(thread_id_);
-  if (retry == nullptr || get_time() - retry->start_time >= kRetryTime) return std::nullopt;
+  if (retry == nullptr || context_.retry_clock.has_reached(retry->end_tick)) return std::nullopt;
   return *retry;
 }
 
@@ -117,7 +117,7 @@ Result<bool> Request::apply_walk_assumptions() {
 }
 
 void Request::record_stale_error() {
-  context_.retries.insert(thread_id_, {get_time()});
+  context_.retries.insert(thread_id_, {context_.retry_clock.begin_retry()});
   context_.walks.exclude_retry(thread_id_);
 }
 

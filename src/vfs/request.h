@@ -4,9 +4,6 @@
 
 namespace ridge {
 
-// The kernel repeats a path lookup within this time after ESTALE, and then uses its result within this time.
-inline constexpr Duration kRetryTime = 2s;
-
 // The caps of `ridge limit` that delay a request. kTransfer waits for both.
 enum class LimitClass : uint8_t { kExempt, kOperation, kTransfer };
 

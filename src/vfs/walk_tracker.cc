@@ -9,8 +9,6 @@
 namespace ridge {
 namespace {
 
-// A thread that repeats one call after an ESTALE uses memory again this long after the kernel's retry began.
-constexpr Duration kRetryExclusionTime = 2s;
 // The id of a thread that was killed during its walk can be reused.
 constexpr Duration kMaxStepTime = 1s;
 
@@ -51,12 +49,11 @@ bool WalkTracker::is_excluded(ThreadState& state, const PathCall& call) {
   if (const Exclusion exclusion = std::exchange(state.next_exclusion, Exclusion::kNone);
       exclusion != Exclusion::kNone) {
     state.excluded_call = call;
-    state.exclusion_end_time =
-        exclusion == Exclusion::kSymlink ? TimePoint::max() : get_time() + kRetryExclusionTime;
+    state.exclusion_end_tick = exclusion == Exclusion::kSymlink ? UINT64_MAX : retry_clock_.begin_retry();
     return true;
   }
-  if (call != state.excluded_call) state.exclusion_end_time = TimePoint::min();
-  return get_time() < state.exclusion_end_time;
+  if (call != state.excluded_call) state.exclusion_end_tick = 0;
+  return !retry_clock_.has_reached(state.exclusion_end_tick);
 }
 
 bool WalkTracker::admits_caller(const Walk& walk, size_t name_index, const Attributes& directory) {

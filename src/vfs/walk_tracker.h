@@ -10,6 +10,7 @@
 #include "vfs/bounded_cache.h"
 #include "vfs/caller_inspector.h"
 #include "vfs/directory_nodes.h"
+#include "vfs/retry_clock.h"
 
 namespace ridge {
 
@@ -53,8 +54,13 @@ class WalkTracker {
   // Nullopt if a shard has to be asked.
   using GetattrResult = Result<std::optional<Attributes>>;
 
-  WalkTracker(Client& client, CallerInspector& inspector, DirectoryNodes& nodes, KernelLeases& kernel_leases)
-      : client_(client), inspector_(inspector), nodes_(nodes), kernel_leases_(kernel_leases) {}
+  WalkTracker(Client& client, CallerInspector& inspector, DirectoryNodes& nodes, KernelLeases& kernel_leases,
+              RetryClock& retry_clock)
+      : client_(client),
+        inspector_(inspector),
+        nodes_(nodes),
+        kernel_leases_(kernel_leases),
+        retry_clock_(retry_clock) {}
 
   // The functions with a thread are only for one that still waits for the reply.
 
@@ -204,7 +210,8 @@ class WalkTracker {
     // The next inspection finds the call that must use no memory.
     Exclusion next_exclusion = Exclusion::kNone;
     PathCall excluded_call;
-    TimePoint exclusion_end_time = TimePoint::min();
+    // A thread that repeats one call after an ESTALE uses memory again from this tick on.
+    RetryClock::Tick exclusion_end_tick = 0;
 
     // An open with O_CREAT is expected to create its file after enough in a row of the same program have.
     uint64_t create_program_counter = 0;
@@ -217,7 +224,7 @@ class WalkTracker {
   // walk_tracker.cc: the directories.
   ThreadState* find_state(pid_t thread_id);
   ThreadState& get_state(pid_t thread_id);
-  static bool is_excluded(ThreadState& state, const PathCall& call);
+  bool is_excluded(ThreadState& state, const PathCall& call);
   // True if the kernel's checks of the directory, from which the lookup at `name_index` starts, will pass.
   static bool admits_caller(const Walk& walk, size_t name_index, const Attributes& directory);
   static void add_step(Walk& walk, NodeId node_id, const Attributes& directory, std::string name);
@@ -269,6 +276,7 @@ class WalkTracker {
   CallerInspector& inspector_;
   DirectoryNodes& nodes_;
   KernelLeases& kernel_leases_;
+  RetryClock& retry_clock_;
   LeaseCache& leases_ = client_.get_namespace().get_leases();
   BoundedCache<size_t, InodeId> file_ids_;  // By the hash of a NodeLink.
   // The files that the kernel has had no lookup of since their create.

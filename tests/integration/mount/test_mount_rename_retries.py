@@ -1,8 +1,9 @@
-"""Renames through moved directories that must not depend on a retry which the kernel has used or delayed."""
+"""Calls through moved directories that must not depend on a retry which the kernel has used or delayed."""
 
 import errno
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -12,7 +13,8 @@ from mount_support import mount_in_foreground, open_descriptor, pause_processes,
 from test_mount_move_beside_rename import RENAMER_SCRIPT
 
 CALLER_COUNT = 8
-# The mount recognizes the kernel's retry for 2 s.
+PATH_DEPTH = 16
+# Longer than kRetryTime.
 PAUSE_S = 2.2
 
 
@@ -68,3 +70,31 @@ def test_walk_that_repeats_after_a_failed_move_is_not_refused(start_cluster) -> 
                     os.stat("leased", dir_fd=child)
                 assert try_rename(top / "new/moved/source", top / "target") == "renamed"
             assert (other_top / "target").is_dir()
+
+
+@pytest.mark.parametrize("mode", ["noleases", "leases"])
+def test_retry_after_a_failed_move_outlasts_a_pause(start_cluster, mount_point, mode: str) -> None:
+    """Each component of a path has moved. A second failed move would give ESTALE to the caller."""
+    cluster = start_cluster(storage_count=1)
+    mount_process, other_root = mount_in_foreground(cluster, mount_point, "-o", mode), cluster.mount()
+    paths = []
+    for index in range(3 * CALLER_COUNT):
+        path = Path(str(index))
+        (other_root / path).mkdir()
+        # The first walk ends while the others are still repeated.
+        for depth in range(PATH_DEPTH if index else PATH_DEPTH // 2):
+            old_path, path = f"old/{index}-{depth}", path / "moved"
+            (mount_point / old_path).mkdir(parents=True)
+            (other_root / old_path).rename(other_root / path)
+        paths.append(mount_point / path)
+    with ExitStack() as stack:
+        # With a waiter, the kernel's rename mutex is never free.
+        for name in ("first", "second"):
+            (mount_point / name).mkdir()
+            renamer = stack.enter_context(start_python(RENAMER_SCRIPT, mount_point / name, True))
+            assert renamer.stdout.readline() == "ready\n"
+        listings = stack.enter_context(ThreadPoolExecutor(CALLER_COUNT)).map(os.listdir, paths)
+        assert next(listings) == []
+        with pause_processes(mount_process.pid):
+            time.sleep(PAUSE_S)
+        assert list(listings) == [[]] * (len(paths) - 1)
