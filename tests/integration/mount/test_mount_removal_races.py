@@ -148,6 +148,15 @@ def test_uninspectable_caller_uses_the_descriptor_of_a_removed_directory(shared_
             check_outcome(get_result(os.fchmod, descriptor, 0o700), "ok")
 
 
+@mark_known_issue("a rename into a descendant that another client has removed gives EINVAL instead of ENOENT")
+def test_rename_into_a_removed_descendant_gives_enoent(directories: Directories) -> None:
+    source = directories[0] / "source"
+    (source / "descendant").mkdir(parents=True)
+    with open_descriptor(source / "descendant", os.O_RDONLY) as descriptor:
+        (directories[1] / "source/descendant").rmdir()
+        check_outcome(get_result(lambda: os.rename(source, "name", dst_dir_fd=descriptor)), "ENOENT")
+
+
 NAME_CALLS = {
     "mkdir": (os.mkdir, {"ok", "EEXIST"}),
     "symlink": (lambda path: os.symlink("target", path), {"ok", "EEXIST"}),
