@@ -7,7 +7,7 @@
 | Option, by reasoning | Outcome |
 | --- | --- |
 | Charge a file once a later report lists it as open | Rejected: a writer fills a small cluster within the 3 to 6 s until then |
-| Charge it at the unlink, and let a refusal wait for the reports | Chosen. The counters already give these bytes, as `byte_count` minus the named files' `logical_bytes`. A request waits only if it would fit without them, and only until their totals are 8 s old |
+| Charge it at the unlink, and let a refusal wait for the reports | Chosen. The counters already give these bytes, as `byte_count` minus the named files' `logical_bytes`. A request waits only if it would fit without them, and only until 8 s after the first wait for the same totals |
 | Send the keep-alives at once after a removal | Tried. `quota get` raced with them, and `test_usage_does_not_wrap_around` failed. Now the reply asks for a `ReportCloseRequest` if the file is charged and open in the remover's session, and that ends the charge |
 
 A file that only expired sessions have open stays uncharged, or a crashed job would block its owner for a day.

@@ -3,7 +3,8 @@
 namespace ridge {
 namespace {
 
-// A new thread or uid is inspected at once, so this only bounds the delay for a descriptor from a socket.
+// A new thread, uid or locked handle causes an inspection, so this only bounds the delay for a descriptor
+// from a socket.
 constexpr Duration kInspectionInterval = 5s;
 
 }  // namespace
@@ -13,8 +14,10 @@ void LockDependents::record_request(pid_t thread_id, uint32_t user_id) {
   if (thread_id == 0 || !fences.has_locks_of_other_users(user_id)) return;
   Inspection& inspection = inspections_.find_or_insert(thread_id);
   auto& inode_ids = inspection.inherited_inode_ids;
-  if (inspection.user_id != user_id || get_time() >= inspection.expiry_time) {
-    inspection = {user_id, get_time() + kInspectionInterval, inspector_.list_open_files(thread_id)};
+  if (inspection.user_id != user_id || get_time() >= inspection.expiry_time ||
+      inspection.max_locked_handle_id != max_locked_handle_id_) {
+    inspection = {user_id, get_time() + kInspectionInterval, max_locked_handle_id_,
+                  inspector_.list_open_files(thread_id)};
     if (inode_ids)
       std::erase_if(*inode_ids,
                     [&](InodeId id) { return !client_.is_open_only_by_other_users(id, user_id); });

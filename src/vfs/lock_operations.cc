@@ -203,6 +203,7 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
   co_await prepare_lock(request, file);
   for (bool is_retry = false;; is_retry = true) {
     const Status status = co_await try_lock(request, file, handle_id, lock);
+    if (status) context.lock_dependents.record_lock(handle_id);
     // The opener may still have the descriptor, and LockDependents passes over it.
     if (status && handle->opening_user_id != request.get_user_id())
       get_lock_fences(context).add_dependent_user(file.get_inode_id(), handle->opening_user_id);

@@ -215,7 +215,7 @@ Task<Status> QuotaEnforcer::reserve_growth(QuotaKey key, Usage limit, Usage grow
   const Usage total = usage + peers.usage;
   if (const std::pair totals(total.orphan_count, get_orphan_bytes(total));
       std::exchange(reservation.orphan_totals, totals) != totals)
-    reservation.orphan_change_time = get_time();
+    reservation.close_wait_start_time.reset();
   if (should_release) reservation.poll_time = poll_time;
   const Usage available = get_maximum(limit, peers.reservation) - peers.reservation.get_saturated_counts();
   if (!is_within_bound(limit, usage, growth, available))
@@ -241,7 +241,8 @@ Task<Status> QuotaEnforcer::satisfy_demand(const RequestHeader& header, Demand d
     if (!status.has_error_code(ErrorCode::kQuotaExceeded) || !may_gain_room_from_closes(demand))
       co_return status;
     Reservation& reservation = reservations_[demand.key];
-    if (get_time() < std::min(deadline, reservation.orphan_change_time + kMaxCloseReportWait)) continue;
+    if (!reservation.close_wait_start_time) reservation.close_wait_start_time = get_time();
+    if (get_time() < std::min(deadline, *reservation.close_wait_start_time + kMaxCloseReportWait)) continue;
     // The next growth polls, so that later files with the same totals are not taken for these.
     reservation.granted = {};
     co_return status;

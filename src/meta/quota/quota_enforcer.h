@@ -65,9 +65,9 @@ class QuotaEnforcer {
     // The sum of the other shards' usage, and when they were last asked to release their reservations.
     Usage peer_usage;
     TimePoint poll_time = TimePoint::min();
-    // The number and the bytes of the files without a name at the last poll, and since when they are so.
+    // The number and the bytes of the files without a name at the last poll.
     std::pair<int64_t, uint64_t> orphan_totals;
-    TimePoint orphan_change_time;
+    std::optional<TimePoint> close_wait_start_time;  // Of the first wait for these `orphan_totals`.
     Semaphore mutex{1};
   };
 

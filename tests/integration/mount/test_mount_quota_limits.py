@@ -2,13 +2,16 @@
 
 import contextlib
 import errno
+import fcntl
 import os
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
 from harness import Cluster, wait_until
-from mount_support import PYTHON, expect_error, open_descriptor, run_program
+from known_issues import check_outcome, mark_known_issue
+from mount_support import PYTHON, expect_error, kill_mount, mount_in_foreground, open_descriptor, run_program
 
 MIB = 1 << 20
 LIMIT_BYTES = 10 * MIB
@@ -112,6 +115,42 @@ def test_write_waits_for_the_close_of_a_removed_file(directories: tuple[Path, Pa
     for writer_path, remover_path in (paths, paths[::-1], paths):
         writer_path.write_bytes(data)
         remover_path.unlink()
+
+
+@pytest.mark.slow
+def test_write_waits_for_the_close_of_a_file_removed_earlier(
+        directories: tuple[Path, Path], tree: Path) -> None:
+    other_tree = directories[1] / tree.name
+    data = b"x" * (LIMIT_BYTES * 3 // 5)
+    (tree / "removed").write_bytes(data)
+    with open(tree / "removed", "rb"):
+        (other_tree / "removed").unlink()
+        # This write fits, but makes its shard poll the usage.
+        (other_tree / "small").write_bytes(b"x" * (LIMIT_BYTES - len(data)))
+        time.sleep(9)  # Longer than kMaxCloseReportWait.
+    (tree / "file").write_bytes(data)
+
+
+@pytest.mark.slow
+@mark_known_issue("a file that is removed within 30 s of its client's crash counts for 24 h",
+                  is_deterministic=False)
+def test_session_expiry_frees_the_quota_of_a_removed_file(start_cluster, mount_point: Path) -> None:
+    cluster = start_cluster(storage_count=2)
+    root = cluster.mount()
+    cluster.run("quota", "set", root, "--bytes", LIMIT_BYTES)
+    (root / "lock").touch()
+    process = mount_in_foreground(cluster, mount_point)
+    with open(mount_point / "lock") as held, open(root / "lock") as successor:
+        fcntl.flock(held, fcntl.LOCK_EX)
+        (mount_point / "file").write_bytes(b"x" * LIMIT_BYTES)
+        kill_mount(process)
+        (root / "file").unlink()
+        fcntl.flock(successor, fcntl.LOCK_EX)  # It returns once the session has expired.
+        with contextlib.suppress(OSError):
+            held.close()
+    with contextlib.suppress(OSError):
+        (root / "file").write_bytes(b"x" * LIMIT_BYTES)
+    check_outcome((root / "file").stat().st_size, LIMIT_BYTES)
 
 
 def test_extended_attributes_count_towards_a_quota(shared_cluster: Cluster, tree: Path) -> None:
