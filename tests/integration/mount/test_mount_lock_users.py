@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from known_issues import check_outcome, mark_known_issue
-from mount_support import open_descriptor, requires_root
+from mount_support import PYTHON, open_descriptor, requires_root
 
 pytestmark = requires_root
 
@@ -90,11 +90,10 @@ def test_unlock_saves_a_mapping_that_root_opened(
 @mark_known_issue("a child with another uid and no descriptor is no user of the lock", is_deterministic=False)
 @pytest.mark.usefixtures("directory_descriptor")
 def test_unlock_saves_writes_of_a_child_without_the_descriptor(directories: tuple[Path, Path]) -> None:
-    # Each close of a descriptor of `data` would save it, so the shell runs only built-in commands.
-    script = "exec 1<> data; printf new; echo >&2; read line"
+    script = "import os; os.write(os.open('data', os.O_WRONLY), b'new'); os.write(2, b'\\n'); os.read(0, 1)"
     with open_descriptor(directories[0] / "lock", os.O_RDONLY) as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        with subprocess.Popen(["sh", "-c", script], user=USER_ID, cwd=directories[0], stdin=subprocess.PIPE,
+        with subprocess.Popen([PYTHON, "-Ic", script], user=USER_ID, cwd=directories[0], stdin=subprocess.PIPE,
                               stderr=subprocess.PIPE) as child:
             assert child.stderr is not None and child.stderr.readline() == b"\n"
             fcntl.flock(lock, fcntl.LOCK_UN)
