@@ -90,7 +90,7 @@ def test_unlock_saves_a_mapping_that_root_opened(
 @mark_known_issue("a child with another uid and no descriptor is no user of the lock", is_deterministic=False)
 @pytest.mark.usefixtures("directory_descriptor")
 def test_unlock_saves_writes_of_a_child_without_the_descriptor(directories: tuple[Path, Path]) -> None:
-    script = "import os; os.write(os.open('data', os.O_WRONLY), b'new'); os.write(2, b'\\n'); os.read(0, 1)"
+    script = "import os; os.write(os.open('data', os.O_WRONLY), b'new'); os.write(2, b'\\n'); input()"
     with open_descriptor(directories[0] / "lock", os.O_RDONLY) as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         with subprocess.Popen([PYTHON, "-Ic", script], user=USER_ID, cwd=directories[0], stdin=subprocess.PIPE,
