@@ -93,8 +93,8 @@ def test_unlock_saves_writes_of_a_child_without_the_descriptor(directories: tupl
     script = "import os; os.write(os.open('data', os.O_WRONLY), b'new'); os.write(2, b'\\n'); input()"
     with open_descriptor(directories[0] / "lock", os.O_RDONLY) as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        with subprocess.Popen([PYTHON, "-Ic", script], user=USER_ID, cwd=directories[0], stdin=subprocess.PIPE,
-                              stderr=subprocess.PIPE) as child:
+        with subprocess.Popen([PYTHON, "-Ic", script], user=USER_ID, cwd=directories[0],
+                              stdin=subprocess.PIPE, stderr=subprocess.PIPE) as child:
             assert child.stderr is not None and child.stderr.readline() == b"\n"
             fcntl.flock(lock, fcntl.LOCK_UN)
             check_outcome((directories[1] / "data").read_bytes(), b"new")
