@@ -86,6 +86,16 @@ Task<bool> start_rebalancing(ClusterConnection& connection) {
   co_return reply.has_value() && reply->has_value() && (*reply)->is_rebalancing;
 }
 
+// True if a target in the pool of `full_target_id` has more available bytes in `map` than in `old_map`.
+bool has_pool_freed_space(const ClusterMap& old_map, const ClusterMap& map, TargetId full_target_id) {
+  const PoolId pool_id = map.find_target(full_target_id)->pool_id;
+  return std::ranges::any_of(old_map.targets, [&](const TargetInfo& old_target) {
+    const TargetInfo* target = map.find_target(old_target.id);
+    return target != nullptr && target->pool_id == pool_id &&
+           target->available_bytes > old_target.available_bytes;
+  });
+}
+
 void restart_retry_period(RetryState& state, TimePoint busy_time, TimePoint progress_time) {
   state.start_time = std::max(state.start_time, busy_time);
   if (progress_time <= state.start_time || state.restart_count == kMaxRetryRestartCount) return;
@@ -407,6 +417,8 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
   // An attempt fails for good only if it began when no shard was freeing space.
   bool may_gain_space = true;
   bool has_purge_ended = false;
+  // While rebalancing runs, the map from the start of the wait for it, or from its last progress.
+  std::shared_ptr<const ClusterMap> rebalancing_map;
   for (Backoff backoff(20ms, 500ms);; co_await wait_to_retry(backoff, has_purge_ended)) {
     stripe.has_busy_target = false;
     stripe.full_target_ids.clear();
@@ -431,12 +443,21 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
     if (error.code != ErrorCode::kNoSpace)
       restart_retry_period(retry_state, stripe.busy_time, stripe.progress_time);
     if (!has_no_target && !is_target_failure(error.code)) co_return error;
-    if (get_time() >= retry_state.start_time + options.retry_period) co_return error;
+    const auto has_period_ended = [&] { return get_time() >= retry_state.start_time + options.retry_period; };
+    // Rebalancing is as slow as its destinations, and may free other targets before the required ones.
+    if (has_period_ended() && rebalancing_map && !stripe.full_target_ids.empty() &&
+        has_pool_freed_space(*rebalancing_map, *connection_.get_map(), stripe.full_target_ids.front())) {
+      rebalancing_map = connection_.get_map();
+      retry_state.start_time = get_time();
+    }
+    if (has_period_ended()) co_return error;
     may_gain_space |= has_trash;
     if (error.code != ErrorCode::kNoSpace || stripe.has_busy_target || has_trash) continue;
     if (!may_gain_space) co_return error;
     const bool is_rebalancing =
         options.io_class == IoClass::kClient && co_await start_rebalancing(connection_);
+    if (!is_rebalancing || !rebalancing_map)
+      rebalancing_map = is_rebalancing ? connection_.get_map() : nullptr;
     const GetSpaceActivityReply activity = co_await get_space_activity(connection_);
     may_gain_space = activity.is_deleting || activity.is_resyncing || is_rebalancing;
     if (may_gain_space) RIDGE_RECORD_BRANCH("writer waited for space");

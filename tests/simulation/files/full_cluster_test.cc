@@ -243,6 +243,21 @@ SIMULATION_TEST_F(FullCluster, DISABLED_WritersWaitForRebalancingToAVerySlowDisk
   EXPECT_GT(co_await fill_cluster(kTwoMirrors), file_count / 4) << "ENOSPC beside free space";
 }
 
+// The write needs all ten domains, and rebalancing frees the nine full ones in succession.
+SIMULATION_TEST_F(FullCluster, WritersWaitWhileRebalancingFreesOtherTargets) {
+  co_await start_cluster(
+      {.meta_count = 1, .storage_count = 9, .shard_count = 2, .target = {.capacity_bytes = 4 * kCapacity}});
+  co_await fill_cluster(kOneMirror);
+  cluster->start_node("storage-9");
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  cluster->get_host("storage-9")
+      .get_disk()
+      .set_conditions({.latency = {600ms, 600ms}, .bytes_per_second = kMiB});
+  CO_ASSERT_OK(co_await client->put_file({}, "wide", Bytes::take_string(make_random_bytes(kMiB)),
+                                         {.policy = Policy{.data_mirror_count = 1, .geometry = {8, 2}}}));
+  co_await expect_protection();
+}
+
 // The faults of journal/352-twenty-bursts.md.
 SIMULATION_TEST_F(FullCluster, BurstsContinueAt80PercentWithASlowDiskAndALostServer) {
   constexpr Policy kPolicy{.data_mirror_count = 1, .geometry = {8, 2}};
