@@ -18,6 +18,8 @@ EXEMPT_KEY_KINDS = {
     "R": "only format version 4 wrote the save log, and 0.4.0-crashes has it",
     "U": "as R",
     "V": "as R",
+    "tB": "it exists only above format version 5",
+    "root:b": "as tB",
     "\xffrestore": "it is only in a compressed RocksDB table, which this test cannot read. "
                    "The scenario `restore` has it, and test_restored_node_starts_an_incarnation opens that",
 }
