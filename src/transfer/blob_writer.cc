@@ -417,6 +417,7 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
   // An attempt fails for good only if it began when no shard was freeing space.
   bool may_gain_space = true;
   bool has_purge_ended = false;
+  bool has_found_trash = false;
   // While rebalancing runs, the map from the start of the wait for it, or from its last progress.
   std::shared_ptr<const ClusterMap> rebalancing_map;
   for (Backoff backoff(20ms, 500ms);; co_await wait_to_retry(backoff, has_purge_ended)) {
@@ -442,6 +443,9 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
     // Overload delays a write, but does not fail it.
     if (error.code != ErrorCode::kNoSpace)
       restart_retry_period(retry_state, stripe.busy_time, stripe.progress_time);
+    // On a slow link one attempt outlasts the period, and the next one gets the space of its purge.
+    if (has_trash && (!std::exchange(has_found_trash, true) || has_purge_ended))
+      retry_state.start_time = get_time();
     if (!has_no_target && !is_target_failure(error.code)) co_return error;
     const auto has_period_ended = [&] { return get_time() >= retry_state.start_time + options.retry_period; };
     // Rebalancing is as slow as its destinations, and may free other targets before the required ones.

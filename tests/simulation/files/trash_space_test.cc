@@ -62,5 +62,14 @@ SIMULATION_TEST_F(TrashSpace, ConcurrentWritersPurgeInProportionToTheirBytes) {
   EXPECT_LE(co_await measure_trash(get_connection(), {}), 80 * kFileSize);
 }
 
+// One attempt sends the file to all three full targets, which takes longer than the retry period.
+SIMULATION_TEST_F(TrashSpace, WriterOnASlowLinkGetsTheSpaceOfItsPurge) {
+  const std::vector<TestFile> files = co_await fill_cluster();
+  for (size_t index = 0; index < 90; ++index) co_await remove_file(files[index]);
+  simulator.get_network().set_send_rate("test", 40'000, SimulatedNetwork::Queueing::kFair);
+  CO_ASSERT_OK(co_await client->put_file({}, "new", Bytes::take_string(make_random_bytes(2 * kMiB)),
+                                         {.policy = kOneMirror}));
+}
+
 }  // namespace
 }  // namespace ridge
