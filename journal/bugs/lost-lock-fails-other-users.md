@@ -10,4 +10,4 @@ Found by a model that did not write the code.
 
 **Test.** `test_lost_lock_spares_other_users`, `LockFencing.SparesAUserWithAnIntactLockOnTheSameShard`, and the planted bug `lock-has-wrong-user`.
 
-**Cost.** New fields in format version 6. A process with another uid and without the lock's descriptor is no longer fenced.
+**Cost.** New fields in format version 6. Unless root is one of the two, a process with another uid and without the lock's descriptor is no longer fenced.

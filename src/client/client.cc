@@ -7,6 +7,7 @@
 #include "client/client_context.h"
 #include "client/file_putter.h"
 #include "client/link_resolver.h"
+#include "client/namespace/lock_coverage.h"
 #include "client/namespace/path_resolution.h"
 #include "client/open_file_handle.h"
 #include "client/oversized_put.h"
@@ -51,8 +52,10 @@ Task<Result<ByteChain>> slice_data(const ByteChain& data, ByteRange range) {
   co_return data.slice(range.begin, range.size());
 }
 
-bool has_common_user(const LockFences::UserIds& left, const LockFences::UserIds& right) {
-  return std::ranges::find_first_of(left, right) != left.end();
+bool has_covered_user(const LockFences::UserIds& user_ids, const LockFences::UserIds& lock_user_ids) {
+  return std::ranges::count(lock_user_ids, kRootUserId) > 0 ||
+         std::ranges::any_of(user_ids,
+                             [&](uint32_t user_id) { return is_user_covered(user_id, lock_user_ids); });
 }
 
 }  // namespace
@@ -393,13 +396,13 @@ Task<> Client::flush_all_files() {
 Task<> Client::flush_user_files(LockFences::UserIds user_ids, InodeId inode_id) {
   return implementation_->flush_files([user_ids = std::move(user_ids), inode_id](const FileWriter& writer) {
     return writer.get_committed_attributes().inode_id == inode_id ||
-           has_common_user(writer.get_writer_user_ids(), user_ids);
+           has_covered_user(writer.get_writer_user_ids(), user_ids);
   });
 }
 
 bool Client::may_have_mapped_stores(InodeId inode_id, const LockFences::UserIds& user_ids) {
   const FileWriter* writer = implementation_->find_writer(inode_id);
-  return writer != nullptr && has_common_user(writer->get_mapping_user_ids(), user_ids);
+  return writer != nullptr && has_covered_user(writer->get_mapping_user_ids(), user_ids);
 }
 
 bool Client::is_open_only_by_other_users(InodeId inode_id, uint32_t user_id) {

@@ -1,6 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "client/namespace/lock_coverage.h"
 #include "vfs/operations.h"
 
 namespace ridge {
@@ -28,11 +29,12 @@ Task<> write_back_mappings(MountContext& context, std::function<bool(InodeId)> i
 }
 
 // The next owner must read what this one wrote, and no change of a killed process may follow that owner's.
-// Any process of a dependent user may act for the owner, on any file.
+// Any process of a covered user may act for the owner, on any file.
 Task<> finish_guarded_changes(MountContext& context, OpenFile& file, LockFences::UserIds lock_user_ids) {
   const InodeId locked_id = file.get_inode_id();
   const auto user_ids = get_lock_fences(context).list_dependent_users(locked_id, std::move(lock_user_ids));
-  for (const uint32_t user_id : user_ids) co_await context.unfinished_changes.wait_for_requests(user_id);
+  co_await context.unfinished_changes.wait_for_selected_requests(
+      [&](uint64_t user_id) { return is_user_covered(static_cast<uint32_t>(user_id), user_ids); });
   co_await write_back_mappings(context, [&](InodeId inode_id) {
     return inode_id == locked_id || context.client.may_have_mapped_stores(inode_id, user_ids);
   });
@@ -64,7 +66,7 @@ Task<> prepare_lock(Request& request, OpenFile& file) {
   co_await wait_for_lock_releases(context, inode_id);
   // The loss of the lock would discard these earlier writes too.
   const uint32_t user_id = request.get_user_id();
-  if (get_lock_fences(context).list_fences(user_id).empty())
+  if (get_lock_fences(context).list_fences(user_id, kReadWithoutLockedFile).empty())
     co_await with_timeout(kLockCheckTimeout, context.client.flush_user_files({user_id}, inode_id));
   // The kernel can reuse the owner id of a killed process, whose late unlock would release this lock.
   if (!request.is_abandoned()) co_await context.abandoned_requests.wait_for_requests(request.get_node_id());

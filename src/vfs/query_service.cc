@@ -48,7 +48,7 @@ Task<Status> QueryService::answer_query(Credentials credentials, InodeId inode_i
   } else if (name == kLocationQuery) {
     reply = encode_reply(co_await locate_directory(inode_id));
   } else if (name == kFenceQuery) {
-    const Status status = co_await client_.get_shard_caller().check_fences(credentials.user_id);
+    const Status status = co_await client_.get_shard_caller().check_fences(credentials.user_id, inode_id);
     reply = encode(QueryReply<EmptyReply>{.error = status ? std::nullopt : std::optional(status.error())});
   } else if (name == kProbeQuery) {
     reply = encode_reply(co_await probe_servers());

@@ -7,6 +7,7 @@
 #include <climits>
 
 #include "base/simulation_hooks.h"
+#include "client/namespace/lock_coverage.h"
 #include "cluster/rate_limiter.h"
 
 namespace ridge {
@@ -246,7 +247,7 @@ Task<> Request::wait_for_lost_lock_releases() {
   constexpr Duration kReleaseTimeout = 2s;
   if (thread_id_ == 0 || context_.refresher.is_refresh_thread(thread_id_)) co_return;
   for (const TimePoint deadline = get_time() + kReleaseTimeout;
-       context_.recovering_user_ids.contains(user_id_);) {
+       is_user_covered(user_id_, context_.recovering_user_ids);) {
     if (!co_await context_.unlock_finished.wait_until(deadline)) break;
   }
 }
@@ -265,7 +266,7 @@ Task<> Request::wait_for_admission(LimitClass limit_class) {
     }
   }
   context_.lock_dependents.record_request(thread_id_, user_id_);
-  if (context_.recovering_user_ids.contains(user_id_)) co_await wait_for_lost_lock_releases();
+  if (is_user_covered(user_id_, context_.recovering_user_ids)) co_await wait_for_lost_lock_releases();
   if (const auto create = context_.pending_creates.find_running_create(InodeId{node_id_}))
     co_await create->finished.wait();
   kind_ = Kind::kChange;

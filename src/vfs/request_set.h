@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include <algorithm>
+#include <functional>
 #include <memory>
 
 #include "runtime/synchronization.h"
@@ -33,6 +35,13 @@ class RequestSet {
   Task<> wait_for_requests(uint64_t key = 0) {
     for (const uint64_t max_number = last_number_; has_request(key, max_number);)
       co_await entry_removed_.wait();
+  }
+  // The same for all keys for which `is_selected` returns true.
+  Task<> wait_for_selected_requests(std::function<bool(uint64_t)> is_selected) {
+    const auto is_awaited = [&, max_number = last_number_](const Entry& entry) {
+      return entry.second <= max_number && is_selected(entry.first);
+    };
+    while (std::ranges::any_of(entries_, is_awaited)) co_await entry_removed_.wait();
   }
 
  private:

@@ -187,14 +187,15 @@ def test_covered_files_are_unreachable(host, mount_arguments):
 
 
 @pytest.mark.slow
-def test_lost_lock_fences_commands(host):
+@pytest.mark.parametrize("lock_user_id", [0, USER_ID])
+def test_lost_lock_fences_commands(host, lock_user_id):
     write_files(host.root / "run", USER_ID, "a", "b")
     write_files(host.root / "run/tree", USER_ID, "a")
     other_root = host.cluster.mount()
     mount_pid, _ = find_mount_channels(host)
     with open(host.root / "lock", "w") as lock_file:
-        # The lock fences the user who takes it, and root, who has opened the descriptor.
-        os.seteuid(USER_ID)
+        # The lock fences USER_ID and root, whichever of them takes it.
+        os.seteuid(lock_user_id)
         try:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
         finally:

@@ -4,6 +4,7 @@
 
 #include "base/format_version.h"
 #include "base/simulation_hooks.h"
+#include "client/namespace/lock_coverage.h"
 
 namespace ridge {
 
@@ -35,8 +36,25 @@ void LockFences::append_user_fences(uint32_t user_id, std::vector<SessionFence>&
 std::vector<SessionFence> LockFences::list_fences(uint32_t user_id, InodeId inode_id) const {
   std::vector<SessionFence> fences;
   if (!has_fences()) return fences;
-  append_user_fences(user_id, fences);
-  for (const uint32_t writer_id : list_writers_(inode_id)) append_user_fences(writer_id, fences);
+  UserIds user_ids = {user_id};
+  if (inode_id != kReadWithoutLockedFile) {
+    for (const uint32_t writer_id : list_writers_(inode_id)) insert_user_id(user_ids, writer_id);
+    if (std::ranges::count(user_ids, kRootUserId) > 0) {
+      // All locks cover root's changes.
+      for (const auto& [dependency, file_count] : file_counts_) insert_user_id(user_ids, dependency.user_id);
+      for (const auto& [shard_id, holders] : inherited_holders_) {
+        for (const LockHolder& holder : holders) {
+          if (holder.user_id)
+            insert_user_id(user_ids, *holder.user_id);
+          else if (!RIDGE_IS_BUG_PLANTED("inherited-lock-is-not-fenced"))
+            fences.push_back(holder.fence);
+        }
+      }
+    }
+    // Root's locks cover all changes.
+    insert_user_id(user_ids, kRootUserId);
+  }
+  for (const uint32_t covering_user_id : user_ids) append_user_fences(covering_user_id, fences);
   if (const auto file = files_.find(inode_id); file != files_.end()) {
     for (const Dependency& dependency : file->second.dependencies)
       fences.push_back(restrict_to_user(newest_fences_.at(dependency.holder), dependency.lock_user_id));

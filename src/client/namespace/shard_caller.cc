@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "base/simulation_hooks.h"
+#include "client/namespace/lock_coverage.h"
 #include "cluster/map_changes.h"
 #include "protocol/lease_messages.h"
 
@@ -145,6 +146,7 @@ void ShardCaller::add_capabilities(InodeId inode_id, RequestHeader& header) cons
 Task<Status> ShardCaller::check_fences(uint32_t user_id, InodeId inode_id) {
   absl::erase_if(fence_confirmation_times_,
                  [](const auto& entry) { return get_time() >= entry.second + kFenceCacheTime; });
+  if (inode_id == InodeId{}) inode_id = kReadWithoutLockedFile;
   for (const SessionFence& fence : lock_fences_.list_fences(user_id, inode_id)) {
     if (fence_confirmation_times_.contains(fence)) continue;
     const TimePoint start_time = get_time();

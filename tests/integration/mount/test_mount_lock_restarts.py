@@ -89,6 +89,19 @@ def test_fence_lasts_from_the_contention_until_the_holder_ends(start_cluster, mo
 
 
 @requires_root
+def test_restart_fences_a_child_of_root_with_another_uid(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=1)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    with contextlib.ExitStack() as stack:
+        holder = start_holder(stack, mount_point, f"os.chmod('data', 0o666); {LOCK}",
+                              f"os.chdir(sys.argv[1]); os.seteuid(1001); {WRITE}")
+        restart_mount(cluster, mount_process, mount_point)
+        run_next_holder(directory)
+        assert holder.communicate("\n")[0] == "EIO\n"
+    assert (directory / "data").read_bytes() == b"next"
+
+
+@requires_root
 def test_restart_fences_a_holder_on_a_bind_mount(start_cluster, mount_point, tmp_path):
     cluster, bind_path = start_cluster(storage_count=1), tmp_path / "bind"
     mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()

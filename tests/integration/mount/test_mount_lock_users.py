@@ -15,6 +15,7 @@ from mount_support import PYTHON, open_descriptor, requires_root
 pytestmark = requires_root
 
 USER_ID = 1001
+OTHER_USER_ID = 1002
 
 
 @contextlib.contextmanager
@@ -66,16 +67,14 @@ def test_unlock_saves_writes_after_each_seteuid(
             assert (directories[1] / "data").read_bytes() == b"%03d" % index
 
 
-@mark_known_issue("a uid that has also opened the locked file is no user of the lock", is_deterministic=False)
 def test_unlock_saves_writes_of_a_user_that_opened_the_lock(
         directories: tuple[Path, Path], directory_descriptor: int) -> None:
     with (open_as_user(directory_descriptor, "lock", os.O_RDONLY),
           open_as_user(directory_descriptor, "data", os.O_WRONLY) as descriptor):
         write_under_lock(directories[0], descriptor, b"new")
-        check_outcome((directories[1] / "data").read_bytes(), b"new")
+        assert (directories[1] / "data").read_bytes() == b"new"
 
 
-@mark_known_issue("a mapping belongs to the uid that opened its file", is_deterministic=False)
 def test_unlock_saves_a_mapping_that_root_opened(
         directories: tuple[Path, Path], directory_descriptor: int) -> None:
     with (open_descriptor(directories[0] / "data", os.O_RDWR) as descriptor,
@@ -84,10 +83,9 @@ def test_unlock_saves_a_mapping_that_root_opened(
             fcntl.flock(lock, fcntl.LOCK_EX)
             stack.enter_context(mmap.mmap(descriptor, 3)).write(b"new")
             fcntl.flock(lock, fcntl.LOCK_UN)
-        check_outcome((directories[1] / "data").read_bytes(), b"new")
+        assert (directories[1] / "data").read_bytes() == b"new"
 
 
-@mark_known_issue("a child with another uid and no descriptor is no user of the lock", is_deterministic=False)
 @pytest.mark.usefixtures("directory_descriptor")
 def test_unlock_saves_writes_of_a_child_without_the_descriptor(directories: tuple[Path, Path]) -> None:
     script = "import os; os.write(os.open('data', os.O_WRONLY), b'new'); os.write(2, b'\\n'); input()"
@@ -97,4 +95,36 @@ def test_unlock_saves_writes_of_a_child_without_the_descriptor(directories: tupl
                               stdin=subprocess.PIPE, stderr=subprocess.PIPE) as child:
             assert child.stderr is not None and child.stderr.readline() == b"\n"
             fcntl.flock(lock, fcntl.LOCK_UN)
-            check_outcome((directories[1] / "data").read_bytes(), b"new")
+            assert (directories[1] / "data").read_bytes() == b"new"
+
+
+def test_unlock_of_a_user_saves_writes_of_root(
+        directories: tuple[Path, Path], directory_descriptor: int) -> None:
+    script = "import os; os.write(os.open('data', os.O_WRONLY), b'new'); os.write(2, b'\\n'); input()"
+    with open_as_user(directory_descriptor, "lock", os.O_RDONLY) as lock:
+        with switch_effective_user():
+            fcntl.flock(lock, fcntl.LOCK_EX)
+        # A call of this process as root would make root a user of the lock, so the child is the only caller.
+        with subprocess.Popen([PYTHON, "-Ic", f"import os; os.chdir({str(directories[0])!r}); {script}"],
+                              stdin=subprocess.PIPE, stderr=subprocess.PIPE) as child:
+            assert child.stderr is not None and child.stderr.readline() == b"\n"
+            with switch_effective_user():
+                fcntl.flock(lock, fcntl.LOCK_UN)
+            assert (directories[1] / "data").read_bytes() == b"new"
+
+
+@mark_known_issue("a lock of a user other than root does not cover a third uid without its descriptor",
+                  is_deterministic=False)
+def test_unlock_of_a_user_saves_writes_of_a_child_with_a_third_uid(
+        directories: tuple[Path, Path], directory_descriptor: int) -> None:
+    script = "import os; input(); os.write(os.open('data', os.O_WRONLY), b'new'); os.write(2, b'\\n'); input()"
+    with (subprocess.Popen([PYTHON, "-Ic", script], user=OTHER_USER_ID, cwd=directories[0], bufsize=0,
+                           stdin=subprocess.PIPE, stderr=subprocess.PIPE) as child,
+          open_as_user(directory_descriptor, "lock", os.O_RDONLY) as lock):
+        assert child.stdin is not None and child.stderr is not None
+        with switch_effective_user():
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            child.stdin.write(b"\n")
+            assert child.stderr.readline() == b"\n"
+            fcntl.flock(lock, fcntl.LOCK_UN)
+        check_outcome((directories[1] / "data").read_bytes(), b"new")

@@ -13,19 +13,20 @@ constexpr FileLock kSecondByteRelease{.begin_offset = 1, .end_offset = 2};
 class LockFencing : public ClientFixture {
  public:
   // Opens a file with the contents "initial" on `client`, and takes kFirstByteLock.
-  Task<Result<OpenFile>> open_locked_file() {
+  Task<Result<OpenFile>> open_locked_file(std::optional<Credentials> lock_user = std::nullopt) {
     RIDGE_CO_TRY(co_await start());
     client->get_namespace().set_mount_identity({.location_id = kLocationId});
     RIDGE_CO_TRY(co_await client->put_file(root_user, in_root("a"), to_chain("initial")));
     // The put's last request, which commits its second copy, would resume a session that the test has ended.
     RIDGE_CO_TRY(co_await wait_until_protected());
     RIDGE_CO_ASSIGN(OpenFile file, co_await client->open_file(root_user, in_root("a"), O_RDWR));
-    RIDGE_CO_TRY(co_await set_lock(file, kFirstByteLock));
+    RIDGE_CO_TRY(co_await set_lock(file, kFirstByteLock, lock_user));
     co_return file;
   }
 
-  Task<Status> set_lock(const OpenFile& file, FileLock lock) {
-    return client->get_namespace().set_lock(root_user, file.get_inode_id(), lock);
+  Task<Status> set_lock(const OpenFile& file, FileLock lock,
+                        const std::optional<Credentials>& lock_user = std::nullopt) {
+    return client->get_namespace().set_lock(lock_user.value_or(root_user), file.get_inode_id(), lock);
   }
 
   // Makes `other_client` the next mount at the path of `client`.
@@ -96,10 +97,11 @@ SIMULATION_TEST_F(LockFencing, FencesOnlyTheReadsOfTheLocksUser) {
   EXPECT_OK(co_await client->get_shard_caller().check_fences(root_user.user_id + 1));
 }
 
+const Credentials kLockUser{.user_id = 1000, .is_prechecked = true};
 const Credentials kOtherUser{.user_id = 1001, .is_prechecked = true};
 
 SIMULATION_TEST_F(LockFencing, SparesAUserWithAnIntactLockOnTheSameShard) {
-  CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
+  CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file(kLockUser));
   CO_ASSERT_ASSIGN(OpenFile other_file,
                    co_await client->open_file(kOtherUser, in_root("b"), O_RDWR | O_CREAT));
   const InodeId other_id = other_file.get_inode_id();
@@ -112,28 +114,41 @@ SIMULATION_TEST_F(LockFencing, SparesAUserWithAnIntactLockOnTheSameShard) {
   EXPECT_OK(co_await other_file.write(0, to_chain("saved")));
   EXPECT_OK(co_await other_file.sync());
   EXPECT_OK(co_await client->put_file(kOtherUser, in_root("c"), to_chain("saved")));
-  EXPECT_ERROR(co_await client->put_file(root_user, in_root("d"), to_chain("late")), ErrorCode::kIo);
+  EXPECT_ERROR(co_await client->put_file(kLockUser, in_root("d"), to_chain("late")), ErrorCode::kIo);
   EXPECT_ERROR(co_await client->set_attributes(kOtherUser, file.get_inode_id(), {.size = 0}), ErrorCode::kIo);
   // The recovery of one user fails no request of another that is in flight.
-  EXPECT_ERROR(co_await set_lock(file, kFirstByteRelease), ErrorCode::kIo);
+  EXPECT_ERROR(co_await set_lock(file, kFirstByteRelease, kLockUser), ErrorCode::kIo);
   const ConfirmFenceRequest confirmation{other_fence.session_id, other_fence};
   EXPECT_OK(co_await client->get_connection().call_shard(other_fence.shard_id, confirmation));
   CO_ASSERT_OK(co_await lose_locks(other_file));
   EXPECT_ERROR(co_await client->put_file(kOtherUser, in_root("c"), to_chain("late")), ErrorCode::kIo);
-  EXPECT_OK(co_await client->put_file(root_user, in_root("d"), to_chain("saved")));
+  EXPECT_OK(co_await client->put_file(kLockUser, in_root("d"), to_chain("saved")));
 }
 
 SIMULATION_TEST_F(LockFencing, RefusesTheHoldersBytesInABufferOfAnotherUser) {
-  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file(kLockUser));
   CO_ASSERT_ASSIGN(OpenFile other_log,
                    co_await client->open_file(kOtherUser, in_root("b"), O_RDWR | O_CREAT));
-  CO_ASSERT_ASSIGN(OpenFile log, co_await client->open_file(root_user, in_root("b"), O_WRONLY));
+  CO_ASSERT_ASSIGN(OpenFile log, co_await client->open_file(kLockUser, in_root("b"), O_WRONLY));
   CO_ASSERT_OK(co_await other_log.write(0, to_chain("other")));
   CO_ASSERT_OK(co_await log.write(5, to_chain("late")));
   CO_ASSERT_OK(co_await lose_locks(file));
   EXPECT_ERROR(co_await other_log.sync(), ErrorCode::kIo);
   EXPECT_ERROR(co_await log.sync(), ErrorCode::kIo);
   EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("b")), ""));
+}
+
+SIMULATION_TEST_F(LockFencing, LockOfRootFencesTheChangesOfAllUsers) {
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+  CO_ASSERT_OK(co_await lose_locks(file));
+  EXPECT_ERROR(co_await client->put_file(kOtherUser, in_root("b"), to_chain("late")), ErrorCode::kIo);
+}
+
+SIMULATION_TEST_F(LockFencing, LockOfAnyUserFencesTheChangesOfRoot) {
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file(kLockUser));
+  CO_ASSERT_OK(co_await lose_locks(file));
+  EXPECT_ERROR(co_await client->put_file(root_user, in_root("b"), to_chain("late")), ErrorCode::kIo);
+  EXPECT_OK(co_await client->get_shard_caller().check_fences(root_user.user_id));
 }
 
 SIMULATION_TEST_F(LockFencing, NextMountCarriesTheFenceWhileTheEarlierOneIsInUse) {
