@@ -117,7 +117,8 @@ def test_unlock_of_a_user_saves_writes_of_root(
                   is_deterministic=False)
 def test_unlock_of_a_user_saves_writes_of_a_child_with_a_third_uid(
         directories: tuple[Path, Path], directory_descriptor: int) -> None:
-    script = "import os; input(); os.write(os.open('data', os.O_WRONLY), b'new'); os.write(2, b'\\n'); input()"
+    script = ("import os; input(); os.write(os.open('data', os.O_WRONLY), b'new');"
+              "os.write(2, b'\\n'); input()")
     with (subprocess.Popen([PYTHON, "-Ic", script], user=OTHER_USER_ID, cwd=directories[0], bufsize=0,
                            stdin=subprocess.PIPE, stderr=subprocess.PIPE) as child,
           open_as_user(directory_descriptor, "lock", os.O_RDONLY) as lock):
