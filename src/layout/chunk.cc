@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "base/key_encoding.h"
 #include "layout/layer_ranges.h"
+#include "layout/validation.h"
 
 namespace ridge {
 
@@ -155,21 +156,8 @@ void prune_layers(ChunkCopy& copy) {
 }
 
 Status validate_layer(const Layer& layer) {
-  if (layer.ranges.empty() || layer.ranges.size() > kMaxLayerRangeCount ||
-      !is_valid_range_list(layer.ranges) || layer.ranges.back().end > kChunkSize) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "layer ranges {} are not 1 to {} sorted, separate ranges below {}",
-                      format_ranges(layer.ranges), kMaxLayerRangeCount, kChunkSize);
-  }
-  const uint64_t byte_count = count_bytes(layer.ranges);
-  if (layer.units.empty() || layer.units.size() > kMaxDataUnitCount ||
-      layer.unit_size != divide_rounding_up(byte_count, layer.units.size()) ||
-      layer.units.size() != divide_rounding_up(byte_count, layer.unit_size)) {
-    return make_error(ErrorCode::kInvalidArgument, "{} units of {} bytes do not fit a layer of {} bytes",
-                      layer.units.size(), layer.unit_size, byte_count);
-  }
-  if (layer.parity && (layer.parity->units.empty() || layer.parity->units.size() > kMaxParityUnitCount ||
-                       layer.parity->unit_set_id != get_unit_set_id(layer))) {
+  RIDGE_TRY(validate_layer_shape(layer, kMaxLayerRangeCount));
+  if (layer.parity && layer.parity->unit_set_id != get_unit_set_id(layer)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} parity units for unit set {:x} do not belong to a layer with unit set {:x}",
                       layer.parity->units.size(), layer.parity->unit_set_id, get_unit_set_id(layer));

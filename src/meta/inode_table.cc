@@ -2,6 +2,7 @@
 
 #include "layout/accounting.h"
 #include "layout/record_size.h"
+#include "layout/validation.h"
 #include "meta/records.h"
 
 namespace ridge {
@@ -16,10 +17,21 @@ Error make_quarantine_error(InodeId inode_id) {
                     inode_id);
 }
 
+Status validate_stored_inode(const Inode& inode, InodeId inode_id) {
+  if (inode.id != inode_id) return make_error(ErrorCode::kCorrupt, "its record has the id {}", inode.id);
+  if (inode.directory) RIDGE_TRY(validate_geometry(inode.directory->policy.geometry));
+  const InodeContents& contents = inode.contents;
+  if (contents.queue_entry && contents.queue_entry->section > QueueSection::kLost)
+    return make_error(ErrorCode::kCorrupt, "it has the unknown queue section {}", contents.queue_entry->section);
+  if (contents.first_chunk) RIDGE_TRY(validate_stored_chunk(*contents.first_chunk, 0));
+  return validate_stored_layout(contents.layout);
+}
+
+// No caller could use an invalid record safely, so it is treated like one that does not decode.
 Result<Inode> decode_inode(InodeId inode_id, std::string_view value) {
   Result<Inode> inode = decode<Inode>(value);
-  if (!inode) {
-    quarantine_inode(inode_id, inode.error().message);
+  if (const Status status = inode ? validate_stored_inode(*inode, inode_id) : inode.error(); !status) {
+    quarantine_inode(inode_id, status.error().message);
     inode = make_quarantine_error(inode_id);
   } else if (inode->type == FileType::kRegular) {
     last_read_inode_id = inode_id;

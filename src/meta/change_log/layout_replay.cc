@@ -121,7 +121,8 @@ Task<> replay_layout_change(FileState& state, LayoutChange change, bool follows_
   if (inode->contents.layout.is_receiving_chunks) {
     co_await finish_transfer(state, change.inode_id);
     inode = state.find_file(*BackgroundTransaction(state.leadership), change.inode_id);
-    if (!inode) co_return;
+    // The transfer from a quarantined source stays unfinished.
+    if (!inode || inode->contents.layout.is_receiving_chunks) co_return;
   }
   if (!is_successor(change, inode->contents)) {
     // It may be from an earlier restore that could not read the whole log, and so name blobs that are long

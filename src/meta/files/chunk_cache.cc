@@ -1,5 +1,8 @@
 #include "meta/files/chunk_cache.h"
 
+#include "layout/validation.h"
+#include "meta/files/chunk_checks.h"
+
 namespace ridge {
 namespace {
 
@@ -26,7 +29,9 @@ const Chunk* ChunkCache::find_chunk(InodeId inode_id, ChunkIndex index) const {
 std::optional<Chunk> ChunkCache::load_chunk(Transaction& transaction, InodeId inode_id,
                                             ChunkIndex index) const {
   if (const Chunk* chunk = find_chunk(inode_id, index)) return *chunk;
-  return load_record<Chunk>(transaction, make_key(FileKey::kChunk, inode_id, index));
+  std::optional<Chunk> chunk = load_record<Chunk>(transaction, make_key(FileKey::kChunk, inode_id, index));
+  if (chunk) assert_valid_chunk(inode_id, validate_stored_chunk(*chunk, index));
+  return chunk;
 }
 
 void ChunkCache::evict_chunk(ChunkId id) {

@@ -4,6 +4,8 @@
 
 #include "layout/accounting.h"
 #include "layout/merge_rule.h"
+#include "layout/validation.h"
+#include "meta/files/chunk_checks.h"
 #include "replica/consistency_monitor.h"
 
 namespace ridge {
@@ -25,14 +27,13 @@ bool is_foldable(const Chunk* chunk) { return chunk != nullptr && has_reclaimabl
 
 // Returns nullopt for a damaged record of a quarantined file, so that the file can be removed. The
 // transaction that first finds the damage fails, because it would take the chunk for a hole.
-std::optional<Chunk> decode_chunk(InodeId inode_id, std::string_view value) {
+std::optional<Chunk> decode_chunk(InodeId inode_id, ChunkIndex index, std::string_view value) {
   Result<Chunk> chunk = decode<Chunk>(value);
-  const Status status = chunk ? check_current_copy(*chunk) : chunk.error();
+  Status status = chunk ? validate_stored_chunk(*chunk, index) : chunk.error();
+  if (status) status = check_current_copy(*chunk);
   if (status) return std::move(*chunk);
   const absl::btree_set<InodeId>* quarantined_ids = find_quarantined_inode_ids();
-  const bool was_quarantined = quarantined_ids != nullptr && quarantined_ids->contains(inode_id);
-  quarantine_inode(inode_id, status.error().message);
-  RIDGE_ASSERT(was_quarantined, "inode {} has a damaged chunk", inode_id);
+  if (quarantined_ids == nullptr || !quarantined_ids->contains(inode_id)) assert_valid_chunk(inode_id, status);
   return std::nullopt;
 }
 
@@ -106,7 +107,7 @@ ChunkTable::Page ChunkTable::scan_later_chunks(Transaction& transaction, InodeId
                      encoded_bytes += value.size();
                      if (const Chunk* cached_chunk = cache_.find_chunk(inode_id, index))
                        page.chunks.push_back(*cached_chunk);
-                     else if (std::optional<Chunk> chunk = decode_chunk(inode_id, value))
+                     else if (std::optional<Chunk> chunk = decode_chunk(inode_id, index, value))
                        page.chunks.push_back(std::move(*chunk));
                      return true;
                    });
@@ -129,7 +130,7 @@ ChunkTable::Page ChunkTable::scan_chunks(Transaction& transaction, const Inode& 
 ChunkTable::Page ChunkTable::read_chunks(Transaction& transaction, const Inode& inode, ChunkIndex first_index,
                                          ChunkIndex end_index, size_t limit) const {
   Page page = scan_chunks(transaction, inode, first_index, end_index, limit, kMaxReplyPageBytes);
-  for (Chunk& chunk : page.chunks) normalize_chunk(inode.contents.layout, chunk);
+  for (Chunk& chunk : page.chunks) normalize_stored_chunk(inode, chunk);
   return page;
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/format_version.h"
 #include "base/simulation_hooks.h"
+#include "meta/files/chunk_checks.h"
 
 namespace ridge {
 namespace {
@@ -76,7 +77,7 @@ struct TargetScanStep {
   void add_file(Inode& inode, std::vector<Chunk> chunks) {
     std::erase_if(chunks, [&](const Chunk& chunk) { return !has_blob_on(chunk, target_ids); });
     if (chunks.empty() || !state.shard.get_inodes().check_file(inode)) return;
-    for (Chunk& chunk : chunks) normalize_chunk(inode.contents.layout, chunk);
+    for (Chunk& chunk : chunks) normalize_stored_chunk(inode, chunk);
     files.push_back({std::move(inode), std::move(chunks)});
   }
 

@@ -1,7 +1,10 @@
 // Splits and puts that take many transactions, and what happens to their files meanwhile.
 
+#include "meta/files/mirrors/transfer_runner.h"
+#include "replica/consistency_monitor.h"
 #include "simulation/files/file_cluster.h"
 #include "support/large_file.h"
+#include "support/memory_leadership.h"
 
 namespace ridge {
 namespace {
@@ -57,6 +60,21 @@ SIMULATION_TEST_F(ChunkTransfers, SplitKeepsItsContentsWhileTheSourceChanges) {
   co_await expect_chunk_records(*client, "split", "first");
   co_await expect_blob_count(kLargeFileChunkCount + 2000);
   co_await expect_chunk_records(*client, file.name, "first", 2000);
+}
+
+SIMULATION_TEST_F(ChunkTransfers, ReplayDoesNotWaitForAQuarantinedSource) {
+  constexpr InodeId kSourceId = make_inode_id(ShardId{1}, 1000);
+  constexpr InodeId kDestinationId = make_inode_id(ShardId{1}, 1001);
+  co_await start_cluster();
+  ConsistencyMonitor::should_abort = false;
+  const ConsistencyMonitor monitor(get_current_domain(), [] {});
+  MemoryLeadership store;
+  Shard shard(store, get_connection(), {}, {});
+  FileState state(shard, store, {});
+  shard.get_inodes().store(store, {.id = kSourceId});  // It has no mirror.
+  state.transfers.begin_transfer(store, kSourceId, {.destination_id = kDestinationId});
+  co_await finish_transfer(state, kDestinationId);
+  EXPECT_NE(state.transfers.find_transfer(kSourceId), nullptr);
 }
 
 SIMULATION_TEST_F(ChunkTransfers, SplitOutlastsItsSourceAndItsLeader) {

@@ -10,13 +10,15 @@
 namespace ridge {
 namespace {
 
-// `next_index` is the position in a deleted source.
-Task<> advance_transfer(FileState& state, InodeId source_id, ChunkIndex& next_index) {
+// `next_index` is the position in a deleted source. Returns false if the transfer has ended, or if its source is
+// quarantined and not deleted.
+Task<bool> advance_transfer(FileState& state, InodeId source_id, ChunkIndex& next_index) {
   co_await state.leadership.yield_to_requests();
   co_await state.leadership.wait_for_capacity();
-  if (state.transfers.find_transfer(source_id) == nullptr) co_return;
+  if (state.transfers.find_transfer(source_id) == nullptr) co_return false;
   RIDGE_RECORD_BRANCH("transfer continued");
-  if (!advance_sweeps(state, source_id)) reclaim_chunks(state, source_id, next_index);
+  const bool has_advanced = advance_sweeps(state, source_id) || reclaim_chunks(state, source_id, next_index);
+  co_return has_advanced && state.transfers.find_transfer(source_id) != nullptr;
 }
 
 }  // namespace
@@ -40,8 +42,8 @@ Task<> finish_transfer(FileState& state, InodeId destination_id) {
                             })->first;
   const std::optional<Inode> old_source =
       state.find_file(*BackgroundTransaction(state.leadership), source_id);
-  for (ChunkIndex next_index = 0; state.transfers.find_transfer(source_id) != nullptr;)
-    co_await advance_transfer(state, source_id, next_index);
+  for (ChunkIndex next_index = 0; co_await advance_transfer(state, source_id, next_index);) {
+  }
   const BackgroundTransaction transaction(state.leadership);
   std::optional<Inode> source = state.find_file(*transaction, source_id);
   if (!old_source || !source) co_return;

@@ -10,6 +10,7 @@
 #include "layout/health.h"
 #include "layout/merge_rule.h"
 #include "layout/overlap.h"
+#include "meta/files/chunk_checks.h"
 #include "meta/files/file_edit.h"
 
 namespace ridge {
@@ -185,7 +186,7 @@ std::optional<ChunkSnapshot> ChunkResyncer::read_snapshot(InodeId inode_id, Chun
   std::optional<Inode> inode = state_.find_file(*transaction, inode_id);
   std::optional<Chunk> chunk = inode ? state_.chunks.load_chunk(*transaction, *inode, index) : std::nullopt;
   if (!chunk) return std::nullopt;
-  normalize_chunk(inode->contents.layout, *chunk);
+  normalize_stored_chunk(*inode, *chunk);
   return ChunkSnapshot{std::move(inode->contents.layout), std::move(*chunk)};
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/simulation_hooks.h"
+#include "meta/files/chunk_checks.h"
 #include "meta/files/file_edit.h"
 
 namespace ridge {
@@ -121,7 +122,7 @@ Task<PassResult> PassRunner::run_pass(Inode inode, const PassOptions& options) {
   PassResult result;
   InodeContents& contents = inode.contents;
   if (contents.first_chunk && contents.layout.chunk_counts.total == 1) {
-    normalize_chunk(contents.layout, *contents.first_chunk);
+    normalize_stored_chunk(inode, *contents.first_chunk);
     if (is_selected(inode.id, contents.layout, *contents.first_chunk, options, result)) {
       co_await run_chunk(inode.id, {std::move(contents.layout), std::move(*contents.first_chunk)}, options,
                          result, {});
