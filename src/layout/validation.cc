@@ -9,7 +9,8 @@ bool are_ranges_in_chunk(const RangeList& ranges) {
 
 Status validate_stored_copy(const ChunkCopy& copy) {
   if (!are_ranges_in_chunk(copy.data_ranges)) {
-    return make_error(ErrorCode::kCorrupt, "the data ranges {} of mirror {} are not sorted, separate ranges below {}",
+    return make_error(ErrorCode::kCorrupt,
+                      "the data ranges {} of mirror {} are not sorted, separate ranges below {}",
                       format_ranges(copy.data_ranges), copy.mirror_id, kChunkSize);
   }
   for (const Layer& layer : copy.layers) RIDGE_TRY(validate_layer_shape(layer, kChunkSize));

@@ -1,7 +1,8 @@
 #pragma once
 
 // The conditions without which the layout rules would divide by zero or access invalid memory. They need no
-// other record, and take time linear in the size of their argument. Records of all released formats meet them.
+// other record, and take time linear in the size of their argument. Records of all released formats meet
+// them.
 
 #include "layout/file_layout.h"
 

@@ -22,7 +22,8 @@ Status validate_stored_inode(const Inode& inode, InodeId inode_id) {
   if (inode.directory) RIDGE_TRY(validate_geometry(inode.directory->policy.geometry));
   const InodeContents& contents = inode.contents;
   if (contents.queue_entry && contents.queue_entry->section > QueueSection::kLost)
-    return make_error(ErrorCode::kCorrupt, "it has the unknown queue section {}", contents.queue_entry->section);
+    return make_error(ErrorCode::kCorrupt, "it has the unknown queue section {}",
+                      contents.queue_entry->section);
   if (contents.first_chunk) RIDGE_TRY(validate_stored_chunk(*contents.first_chunk, 0));
   return validate_stored_layout(contents.layout);
 }

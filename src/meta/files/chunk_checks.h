@@ -1,7 +1,7 @@
 #pragma once
 
-// Checks that keep a damaged chunk from a worker or a client. A failure quarantines the file, and then fails an
-// assertion, so that no caller takes the chunk for a hole.
+// Checks that keep a damaged chunk from a worker or a client. A failure quarantines the file, and then fails
+// an assertion, so that no caller takes the chunk for a hole.
 
 #include "meta/inode.h"
 

@@ -33,7 +33,8 @@ std::optional<Chunk> decode_chunk(InodeId inode_id, ChunkIndex index, std::strin
   if (status) status = check_current_copy(*chunk);
   if (status) return std::move(*chunk);
   const absl::btree_set<InodeId>* quarantined_ids = find_quarantined_inode_ids();
-  if (quarantined_ids == nullptr || !quarantined_ids->contains(inode_id)) assert_valid_chunk(inode_id, status);
+  if (quarantined_ids == nullptr || !quarantined_ids->contains(inode_id))
+    assert_valid_chunk(inode_id, status);
   return std::nullopt;
 }
 

@@ -16,7 +16,8 @@
 namespace ridge {
 namespace {
 
-// Skips `remaining_count` mutations of `field` and applies the next. Returns it minus the number of mutations.
+// Skips `remaining_count` mutations of `field` and applies the next. Returns it minus the number of
+// mutations.
 template <typename Field>
 int mutate_field(Field& field, int remaining_count) {
   const auto apply_if_selected = [&](auto mutation) {
@@ -37,8 +38,8 @@ int mutate_field(Field& field, int remaining_count) {
     if (!field.empty()) apply_if_selected([&] { field.clear(); });
     apply_if_selected([&] { field.emplace_back(); });
   } else if constexpr (std::is_aggregate_v<Field>) {
-    boost::pfr::for_each_field(field,
-                               [&](auto& member) { remaining_count = mutate_field(member, remaining_count); });
+    boost::pfr::for_each_field(
+        field, [&](auto& member) { remaining_count = mutate_field(member, remaining_count); });
   }
   return remaining_count;
 }
@@ -64,8 +65,8 @@ class MutatedRecord : public SecurityFixture {
  public:
   // The node of `options` must be stopped.
   template <typename Record>
-  static Task<> mutate_record(MetaNodeOptions options, uint32_t thread_index, ShardId shard_id, std::string key,
-                              std::function<void(Record&)> mutation) {
+  static Task<> mutate_record(MetaNodeOptions options, uint32_t thread_index, ShardId shard_id,
+                              std::string key, std::function<void(Record&)> mutation) {
     CO_ASSERT_ASSIGN(const auto store, co_await open_thread_store(options, thread_index, open_memory_store));
     CO_ASSERT_ASSIGN(const auto groups, GroupStore::load_records(*store));
     GroupStore group(*store, shard_id, groups.at(shard_id));
@@ -84,7 +85,8 @@ class MutatedRecord : public SecurityFixture {
     CO_ASSERT_OK(co_await file.close());
   }
 
-  // Creates /file, with parity and two chunks, and pauses resync. Afterwards no log has an entry that writes its records.
+  // Creates /file, with parity and two chunks, and pauses resync. Afterwards no log has an entry that writes
+  // its records.
   Task<> create_file(bool needs_resync) {
     CO_ASSERT_OK(co_await start());
     CO_ASSERT_OK(co_await admin->set_attributes({}, kRootInode, {.policy = Policy{1, {2, 1}}}));
@@ -106,7 +108,8 @@ class MutatedRecord : public SecurityFixture {
   Task<> mutate_replicas(std::string key, std::function<void(Record&)> mutation) {
     ConsistencyMonitor::should_abort = false;
     const ShardId shard_id = get_shard_id(file_id);
-    const uint32_t thread_index = to_integer(shard_id) % cluster.get_connection().get_map()->meta_thread_count;
+    const uint32_t thread_index =
+        to_integer(shard_id) % cluster.get_connection().get_map()->meta_thread_count;
     for (const std::string& name : cluster.get_meta_names()) {
       cluster.get_host(name).kill();
       co_await run_on_host(cluster.get_host(name), [&] {
@@ -148,8 +151,10 @@ class MutatedRecord : public SecurityFixture {
     EXPECT_OK(co_await check_cluster(client->get_namespace(), cluster.get_connection()));
     std::ignore = co_await client->get_namespace().unlink({}, kRootInode, "file");
     co_await sleep_for(10s);
-    CO_ASSERT_ASSIGN(const Attributes later_file, co_await client->put_file({}, "/later", Bytes::copy_from("later")));
-    CO_ASSERT_ASSIGN(const WaitOutcome outcome, co_await file_admin.wait_for_resync(later_file.inode_id, get_time() + 5min));
+    CO_ASSERT_ASSIGN(const Attributes later_file,
+                     co_await client->put_file({}, "/later", Bytes::copy_from("later")));
+    CO_ASSERT_ASSIGN(const WaitOutcome outcome,
+                     co_await file_admin.wait_for_resync(later_file.inode_id, get_time() + 5min));
     EXPECT_EQ(outcome, WaitOutcome::kProtected);
     CO_ASSERT_ASSIGN(const FileContents contents, co_await client->get_file({}, private_link));
     EXPECT_EQ(contents.data.to_string(), kPrivateText);
@@ -166,7 +171,8 @@ SIMULATION_TEST_F(MutatedRecord, ParityMirrorWithoutAGeometry) {
 
 SIMULATION_TEST_F(MutatedRecord, ParityMirrorWithoutItsDataMirror) {
   co_await create_file(/*needs_resync=*/true);
-  co_await mutate_inode([](Inode& inode) { inode.contents.layout.mirrors.back().source_mirror_id = MirrorId{9}; });
+  co_await mutate_inode(
+      [](Inode& inode) { inode.contents.layout.mirrors.back().source_mirror_id = MirrorId{9}; });
   co_await expect_quarantine();
 }
 
@@ -178,7 +184,8 @@ SIMULATION_TEST_F(MutatedRecord, LayerWithoutUnits) {
 
 SIMULATION_TEST_F(MutatedRecord, ReadOfACopyOfAnUnknownMirror) {
   co_await create_file(/*needs_resync=*/false);
-  co_await mutate_inode([](Inode& inode) { inode.contents.first_chunk->copies.front().mirror_id = MirrorId{9}; });
+  co_await mutate_inode(
+      [](Inode& inode) { inode.contents.first_chunk->copies.front().mirror_id = MirrorId{9}; });
   co_await expect_quarantine();
 }
 
@@ -193,9 +200,11 @@ Task<> run_mutation(uint64_t seed) {
   MutatedRecord test;
   co_await test.create_file(/*needs_resync=*/seed % 2 == 0);
   if (seed % 3 == 0)
-    co_await test.mutate_inode([&](Inode& inode) { mutate_one_field(inode.contents.layout, mutation_index); });
+    co_await test.mutate_inode(
+        [&](Inode& inode) { mutate_one_field(inode.contents.layout, mutation_index); });
   else if (seed % 3 == 1)
-    co_await test.mutate_inode([&](Inode& inode) { mutate_chunk(*inode.contents.first_chunk, mutation_index); });
+    co_await test.mutate_inode(
+        [&](Inode& inode) { mutate_chunk(*inode.contents.first_chunk, mutation_index); });
   else
     co_await test.mutate_second_chunk([&](Chunk& chunk) { mutate_chunk(chunk, mutation_index); });
   co_await test.use_damaged_file();
@@ -218,8 +227,9 @@ SIMULATION_TEST_F(MutatedRecord, DISABLED_InvalidInodeLeavesTheResyncQueue) {
   co_await create_file(/*needs_resync=*/true);
   co_await mutate_inode(remove_geometry);
   CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), false));
-  CO_ASSERT_ASSIGN(const auto outcome, co_await wait_for_resync(cluster.get_connection(), get_time() + 5min));
-  EXPECT_NE(outcome, WaitOutcome::kTimedOut) << "the wait for resync includes the invalid inode";
+  CO_ASSERT_ASSIGN(const WaitResult result,
+                   co_await wait_for_resync(cluster.get_connection(), {.deadline = get_time() + 5min}));
+  EXPECT_NE(result.outcome, WaitOutcome::kPending) << "the wait for resync includes the invalid inode";
 }
 
 }  // namespace

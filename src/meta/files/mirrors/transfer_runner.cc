@@ -10,15 +10,15 @@
 namespace ridge {
 namespace {
 
-// `next_index` is the position in a deleted source. Returns false if the transfer has ended, or if its source is
-// quarantined and not deleted.
+// `next_index` is the position in a deleted source. Returns false if the transfer has ended, or if its source
+// is quarantined and not deleted.
 Task<bool> advance_transfer(FileState& state, InodeId source_id, ChunkIndex& next_index) {
   co_await state.leadership.yield_to_requests();
   co_await state.leadership.wait_for_capacity();
   if (state.transfers.find_transfer(source_id) == nullptr) co_return false;
   RIDGE_RECORD_BRANCH("transfer continued");
   const bool has_advanced = advance_sweeps(state, source_id) || reclaim_chunks(state, source_id, next_index);
-  co_return has_advanced && state.transfers.find_transfer(source_id) != nullptr;
+  co_return has_advanced&& state.transfers.find_transfer(source_id) != nullptr;
 }
 
 }  // namespace
