@@ -43,6 +43,28 @@ bool has_reference_capability(const Shard& shard, const Caller& caller, const Se
                                                                  report.open_inode_ids[index]);
 }
 
+// Quotas then omit the present size of the orphan `inode_id`.
+void end_orphan_charge(Shard& shard, InodeId inode_id) {
+  const BackgroundTransaction transaction(shard.get_leadership());
+  Result<Inode> inode = load_unlocked_inode(shard, *transaction, inode_id);
+  if (shard.get_intent_locks().take_wait_request() || !inode || inode->is_linkable ||
+      inode->size_at_unlink == inode->contents.layout.size)
+    return;
+  inode->size_at_unlink = inode->contents.layout.size;
+  shard.get_inodes().store_layout(*transaction, *inode);
+}
+
+// The same for those of `inode_ids` that only expired sessions have open.
+Task<> end_retained_charges(Shard& shard, const InodeLifetime& lifetime, std::vector<InodeId> inode_ids) {
+  for (const InodeId inode_id : inode_ids) {
+    // It starts by yielding, because the caller has a transaction.
+    co_await yield_now();
+    co_await shard.get_leadership().wait_for_capacity();
+    if (lifetime.is_orphan(inode_id) && !lifetime.may_be_open_in_live_session(inode_id))
+      end_orphan_charge(shard, inode_id);
+  }
+}
+
 }  // namespace
 
 InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_locks)
@@ -160,18 +182,14 @@ void InodeLifetime::record_close(const ReportCloseRequest& request) {
   if (count && request.close_report_count > *count &&
       shard_.get_opens().has_open(request.inode_id, session_id))
     reported_closes_.insert_open(request.inode_id, session_id);
-  const auto has_closed = [&](SessionId id) { return reported_closes_.has_open(request.inode_id, id); };
+  const auto has_closed = [&](SessionId id) {
+    return reported_closes_.has_open(request.inode_id, id) || is_expired(id);
+  };
   if (!orphan_ids_.contains(request.inode_id) || !unreported_session_ids_.empty() ||
       !std::ranges::all_of(shard_.get_opens().list_sessions(request.inode_id), has_closed))
     return;
   // The file is deleted only after the next keep-alives, but its quota is free now.
-  const BackgroundTransaction transaction(shard_.get_leadership());
-  Result<Inode> inode = load_unlocked_inode(shard_, *transaction, request.inode_id);
-  if (shard_.get_intent_locks().take_wait_request() || !inode || inode->is_linkable ||
-      inode->size_at_unlink == inode->contents.layout.size)
-    return;
-  inode->size_at_unlink = inode->contents.layout.size;
-  shard_.get_inodes().store_layout(*transaction, *inode);
+  end_orphan_charge(shard_, request.inode_id);
 }
 
 OpenState InodeLifetime::get_open_state(SessionId session_id, InodeId inode_id) const {
@@ -312,6 +330,7 @@ void InodeLifetime::retain_orphans(Transaction& transaction, SessionId session_i
     const Result<Inode> inode = shard_.get_inodes().load(transaction, inode_id);
     if (inode && !inode->is_linkable) retained_ids.push_back(inode_id);
   }
+  if (!retained_ids.empty()) tasks_.spawn(end_retained_charges(shard_, *this, retained_ids));
   std::ranges::copy(inode_ids | std::views::take(kMaxStoredOpenCount - retained_ids.size()),
                     std::back_inserter(retained_ids));
   std::ranges::sort(retained_ids);

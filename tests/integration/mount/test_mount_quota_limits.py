@@ -10,7 +10,6 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster, wait_until
-from known_issues import check_outcome, mark_known_issue
 from mount_support import PYTHON, expect_error, kill_mount, mount_in_foreground, open_descriptor, run_program
 
 MIB = 1 << 20
@@ -132,8 +131,6 @@ def test_write_waits_for_the_close_of_a_file_removed_earlier(
 
 
 @pytest.mark.slow
-@mark_known_issue("a file that is removed within 30 s of its client's crash counts for 24 h",
-                  is_deterministic=False)
 def test_session_expiry_frees_the_quota_of_a_removed_file(start_cluster, mount_point: Path) -> None:
     cluster = start_cluster(storage_count=2)
     root = cluster.mount()
@@ -148,9 +145,9 @@ def test_session_expiry_frees_the_quota_of_a_removed_file(start_cluster, mount_p
         fcntl.flock(successor, fcntl.LOCK_EX)  # It returns once the session has expired.
         with contextlib.suppress(OSError):
             held.close()
-    with contextlib.suppress(OSError):
-        (root / "file").write_bytes(b"x" * LIMIT_BYTES)
-    check_outcome((root / "file").stat().st_size, LIMIT_BYTES)
+    wait_until(lambda: get_used_bytes(cluster, root) == 0, "the removed file no longer counts")
+    (root / "file").write_bytes(b"x" * LIMIT_BYTES)
+    assert (root / "file").stat().st_size == LIMIT_BYTES
 
 
 def test_extended_attributes_count_towards_a_quota(shared_cluster: Cluster, tree: Path) -> None:
