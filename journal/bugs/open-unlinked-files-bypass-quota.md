@@ -10,4 +10,4 @@ Found by a model that did not write the code.
 
 **Test.** `test_open_unlinked_files_count_towards_a_quota`, `test_close_frees_the_quota_of_a_leased_file`.
 
-**Cost.** Under a quota, the removal of a file that its client has just closed takes one more request. `quota get` can include a removed file that another client has used for up to 7 s, and EDQUOT can take 8 s. A file that a client had open when it crashed counts for 24 h if it is removed within 30 s of that.
+**Cost.** Under a quota, the removal of a file that its client has just closed takes one more request. `quota get` can include a removed file that another client has used for up to 7 s, and EDQUOT can take 8 s. A file that a client had open when it crashed counts [until its session expires](removed-file-of-crashed-mount-stays-charged.md).

@@ -188,7 +188,7 @@ SIMULATION_TEST_F(Sessions, RetentionLastsItsFullTimeByTheClockOfTheLeader) {
   EXPECT_FALSE(co_await has_inode(inode_id));
 }
 
-SIMULATION_TEST_F(Sessions, RetainedFileCountsForTheRetentionTime) {
+SIMULATION_TEST_F(Sessions, GrowthOfARetainedFileCountsForTheRetentionTime) {
   CO_ASSERT_OK(co_await start({.orphan_retention = 10min}));
   const InodeId inode_id = co_await create_file(kRootInode, "file");
   CO_ASSERT_OK(co_await names->set_attributes(kRoot, inode_id, {.size = 700}));
@@ -196,10 +196,16 @@ SIMULATION_TEST_F(Sessions, RetainedFileCountsForTheRetentionTime) {
   CO_ASSERT_OK(co_await silent_client->names.get_inode(kRoot, inode_id, kKeepOpen));
   silent_client.reset();
   CO_ASSERT_OK(co_await names->unlink(kRoot, kRootInode, "file"));
+  const GetQuotaRequest request{.tree_id = kRootInode};
+  // The whole file counts until the session expires.
+  for (const uint64_t expected_byte_count : {700U, 0U}) {
+    co_await sleep_for(expected_byte_count > 0 ? kSessionTimeout / 2 : 2 * kSessionTimeout);
+    CO_ASSERT_ASSIGN(const auto reply, co_await client->connection->call_shard(kShard, request));
+    EXPECT_EQ(reply.usage.byte_count, expected_byte_count);
+  }
   CO_ASSERT_OK(co_await names->set_attributes(kRoot, inode_id, {.size = 1000}));
-  for (const uint64_t expected_byte_count : {1000U, 0U}) {
+  for (const uint64_t expected_byte_count : {300U, 0U}) {
     co_await sleep_for(6min);
-    const GetQuotaRequest request{.tree_id = kRootInode};
     CO_ASSERT_ASSIGN(const auto reply, co_await client->connection->call_shard(kShard, request));
     EXPECT_EQ(reply.usage.byte_count, expected_byte_count);
   }
