@@ -12,6 +12,9 @@ At a load of over 150, 6 of about 3,800 seeds gave ESTALE, five of them with 20 
 The mount took a thread's requests for the kernel's retry for 2 s after a failed move, and makes no move in a retry. After the pause it tried the second move, which failed too.
 `RetryClock` now counts those 2 s in ticks of the mount's thread, so a pause counts as 0.1 s. The exclusion of a retry from the walk tracker's memory uses the same clock.
 
+**A fourth cause.** One of the next 47,000 such calls got ESTALE, and a directed test with a log of the refusals reproduced it. After a pause, the race detector refused the lookup of a moved source, whose earlier name had been leased.
+The cycle check then refused the target in the retry, for the same leased name. A refusal of the race detector now starts a retry in the cycle detector too. Replays of the seed did not show it: the pause has to begin 0.2 to 0.5 s after the lease.
+
 **Remaining.** By the code, a shard that delays a retry for over 2 s has the effect that the pause had.
 
 **Rejected.** Suspending directory caching before the move, and ignoring leased sources until that suspension ends. A pause of the mount outlasts it.

@@ -248,7 +248,10 @@ Task<Status> check_rename(const Request& request, const Link& link, const Result
   MountContext& context = request.get_context();
   if (reply && reply->attributes.type == FileType::kDirectory)
     RIDGE_CO_TRY(co_await context.rename_cycles.check_directory(lookup, reply->attributes.inode_id));
-  co_return co_await context.rename_races.check_lookup(request.get_thread_id(), link, reply, leased_names);
+  Status status = co_await context.rename_races.check_lookup(lookup.thread_id, link, reply, leased_names);
+  if (status.has_error_code(ErrorCode::kStaleHandle) && !request.has_replied())
+    context.rename_cycles.begin_retry(lookup.thread_id, lookup.link);
+  co_return status;
 }
 
 Task<Result<bool>> is_directory_empty(const Request& request, InodeId inode_id) {

@@ -63,11 +63,13 @@ void RenameCycleDetector::keep_source(const Lookup& lookup) {
   if (lookup.source) last_links_.insert(lookup.thread_id, *lookup.source);
 }
 
-void RenameCycleDetector::record_failed_move(pid_t thread_id, const NodeLink& destination) {
+void RenameCycleDetector::begin_retry(pid_t thread_id, const NodeLink& link) {
   last_links_.erase(thread_id);
-  if (!names_.get_leases().is_enabled() || is_counting_requests(thread_id)) return;
+  if (!names_.get_leases().is_enabled()) return;
   Retry& retry = retries_.find_or_insert(thread_id);
-  retry = {.refused_link = destination,
+  // A walk within the retry of a call. The same link is refused twice if the kernel had an entry of it.
+  if (retry.remaining_request_count > 0 && retry.refused_link != link) return;
+  retry = {.refused_link = link,
            .remaining_request_count = kMaxRetryRequestCount,
            .unleased_end_time = retry.unleased_end_time};
 }

@@ -56,9 +56,9 @@ class RenameCycleDetector {
   // Gives the thread's next lookup the source of `lookup` too. Call it before a reply that may invalidate the
   // kernel's entry of `lookup.link`, because the kernel then repeats the lookup.
   void keep_source(const Lookup& lookup);
-  // The kernel repeats the thread's path walk, and would return a second ESTALE to the caller. The lookups up
-  // to `destination` are those of path components, so none is refused for a leased source.
-  void record_failed_move(pid_t thread_id, const NodeLink& destination);
+  // Call it if the lookup of `link` ends in ESTALE for another reason than a cycle. The kernel repeats the
+  // walk or the call without leased names, and would return a second ESTALE to the caller.
+  void begin_retry(pid_t thread_id, const NodeLink& link);
   // Call it for each FUSE_RENAME.
   void record_rename(pid_t thread_id);
   // Call it for each getattr, before anything is read from DirectoryNodes.

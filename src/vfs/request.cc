@@ -81,7 +81,7 @@ void Request::resolve_node_move() {
     context_.directory_nodes.finish_move(node_id_);
   } else {
     unconfirmed_move_ = *move;
-    context_.rename_cycles.record_failed_move(thread_id_, move->destination);
+    context_.rename_cycles.begin_retry(thread_id_, move->destination);
     record_stale_error();
   }
   context_.node_moves.erase(thread_id_);

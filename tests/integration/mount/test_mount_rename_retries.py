@@ -1,6 +1,7 @@
 """Calls through moved directories that must not depend on a retry which the kernel has used or delayed."""
 
 import errno
+import itertools
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -18,9 +19,10 @@ PATH_DEPTH = 16
 PAUSE_S = 2.2
 
 
-def try_rename(source: Path | str, target: Path, source_descriptor: int | None = None) -> str:
+def try_rename(source: Path | str, target: Path | str, source_descriptor: int | None = None,
+               target_descriptor: int | None = None) -> str:
     try:
-        os.rename(source, target, src_dir_fd=source_descriptor)
+        os.rename(source, target, src_dir_fd=source_descriptor, dst_dir_fd=target_descriptor)
     except OSError as error:
         return errno.errorcode[error.errno]
     return "renamed"
@@ -98,3 +100,29 @@ def test_retry_after_a_failed_move_outlasts_a_pause(start_cluster, mount_point, 
         with pause_processes(mount_process.pid):
             time.sleep(PAUSE_S)
         assert list(listings) == [[]] * (len(paths) - 1)
+
+
+@pytest.mark.parametrize("lease_age_s", [0.2, 0.3, 0.4])
+def test_retry_after_a_possible_race_is_not_refused(start_cluster, mount_point, lease_age_s: float) -> None:
+    """The source had a leased name above the target's directory, and has moved during a pause of the mount."""
+    cluster = start_cluster(storage_count=1)
+    mount_process, other_root = mount_in_foreground(cluster, mount_point, "-o", "leases"), cluster.mount()
+    tops = [str(index) for index in range(CALLER_COUNT)]
+    parents = ("new", "old/moved/child")
+    with ExitStack() as stack:
+        descriptors = []
+        for top in tops:
+            for parent in parents:
+                (other_root / top / parent).mkdir(parents=True)
+            descriptors.append([stack.enter_context(open_descriptor(mount_point / top / parent, os.O_RDONLY))
+                                for parent in parents])
+        pool = stack.enter_context(ThreadPoolExecutor(CALLER_COUNT))
+        for top, parent in 5 * list(itertools.product(tops, parents)):
+            (mount_point / top / parent).stat()
+        time.sleep(lease_age_s)
+        with pause_processes(mount_process.pid):
+            list(pool.map(lambda top: (other_root / top / "old/moved").rename(other_root / top / "new/moved"),
+                          tops))
+            results = pool.map(lambda pair: try_rename("moved", "target", *pair), descriptors)
+            time.sleep(0.8)
+        assert set(results) == {"EINVAL"}
