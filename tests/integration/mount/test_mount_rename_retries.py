@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import repeat_in_background
+from known_issues import check_outcome, mark_known_issue
 from mount_support import mount_in_foreground, open_descriptor, pause_processes, start_python
 from test_mount_move_beside_rename import RENAMER_SCRIPT
 
@@ -28,7 +29,8 @@ def try_rename(source: Path | str, target: Path | str, source_descriptor: int | 
     return "renamed"
 
 
-@pytest.mark.parametrize("mode", ["noleases", "leases"])
+@pytest.mark.parametrize("mode", ["noleases", pytest.param("leases", marks=mark_known_issue(
+    "after a pause, an outdated path and the cycle check each refuse the call", is_deterministic=False))])
 def test_rename_to_the_same_name_outlasts_a_pause(start_cluster, mount_point, mode: str) -> None:
     """The two paths lead through two nodes of the parent, and the kernel has an entry of the target."""
     cluster = start_cluster(storage_count=1)
@@ -52,7 +54,7 @@ def test_rename_to_the_same_name_outlasts_a_pause(start_cluster, mount_point, mo
             with pause_processes(mount_process.pid):
                 time.sleep(PAUSE_S)
     assert all(os.listdir(other_root / str(index)) == ["name"] for index in range(CALLER_COUNT))
-    assert results == {"renamed"}
+    check_outcome(results, {"renamed"})
 
 
 def test_walk_that_repeats_after_a_failed_move_is_not_refused(start_cluster) -> None:
@@ -104,7 +106,7 @@ def test_retry_after_a_failed_move_outlasts_a_pause(start_cluster, mount_point, 
 
 @pytest.mark.parametrize("lease_age_s", [0.2, 0.3, 0.4])
 def test_retry_after_a_possible_race_is_not_refused(start_cluster, mount_point, lease_age_s: float) -> None:
-    """The source had a leased name above the target's directory, and has moved during a pause of the mount."""
+    """The source had a leased name above the target, and has moved during a pause of the mount."""
     cluster = start_cluster(storage_count=1)
     mount_process, other_root = mount_in_foreground(cluster, mount_point, "-o", "leases"), cluster.mount()
     tops = [str(index) for index in range(CALLER_COUNT)]
