@@ -266,6 +266,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [620](620-commands-without-a-key.md) Commands without a key
 - [810](810-counts-of-a-small-file.md) What a small file costs the metadata nodes (H0, H3, H11)
 - [820](820-where-the-time-goes.md) Where the time goes after the speed work
+- [821](821-checkpoint-runs.md) Checkpoint runs of 5d4209b6 and 7ffb4314
 
 ## Simulation and independent checks
 
