@@ -48,7 +48,7 @@ Beside the removal no node reported a slow store, against 605 times in 690.
 | --- | --- | --- |
 | 1 and 2 | Slower machines | The last host lost 62% and 66% to the hypervisor, and was at most 10% idle. The next lost 37% and 35% |
 | 3 and 4 | The same | The last host to finish lost 39% and 37% |
-| The read-back | **Slow leaders** | Two metadata nodes lost 60 and 63%. From about 300 s on, the sampled hosts were over 80% idle, while some ranks of each waited for those nodes. I killed both after 464 s, and all hosts ended 14 to 45 s later |
+| The read-back | **Slow leaders** | Two metadata nodes lost 60 and 63%. From about 300 s on, the sampled hosts were two thirds idle or more, while some ranks of each waited for those nodes. I killed both after 464 s, and all hosts ended 14 to 45 s later |
 
 ## Failures, growth and a restart
 
