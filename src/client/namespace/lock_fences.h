@@ -13,7 +13,8 @@
 namespace ridge {
 
 // The locks on which this client's changes may depend. A user depends on the locks that it has taken, and on
-// those of add_dependent_user(). Each mutation carries the fences of all locks on which its users depend, so
+// those of add_dependent_user(). Changes also depend on the locks that cover their user (lock_coverage.h).
+// Each mutation carries the fences of all locks on which its users depend, so
 // the shards refuse it from the loss of a lock until its release. The buffered writes of these users must
 // therefore be saved before each release.
 class LockFences {
