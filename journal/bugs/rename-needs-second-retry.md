@@ -15,9 +15,10 @@ The mount took a thread's requests for the kernel's retry for 2 s after a failed
 **A fourth cause.** One of the next 47,000 such calls got ESTALE, and a directed test with a log of the refusals reproduced it. After a pause, the race detector refused the lookup of a moved source, whose earlier name had been leased.
 The cycle check then refused the target in the retry, for the same leased name. A refusal of the race detector now starts a retry in the cycle detector too. Replays of the seed did not show it: the pause has to begin 0.2 to 0.5 s after the lease.
 
-**Open.** With leases, `test_rename_to_the_same_name_outlasts_a_pause` still gives ESTALE in 12 of 48 runs on a loaded host, so that case is expected to fail.
-In three logs, the walk tracker and the cycle check both refuse one thread's requests after the pause.
-By the code, a shard that delays a retry for over 2 s has the effect that the pause had.
+**A fifth cause.** With leases, `test_rename_to_the_same_name_outlasts_a_pause` still gave ESTALE in 12 of 48 runs on a loaded host. After the pause the walk tracker refused a getattr, and the cycle check refused the retry for a leased name that had expired.
+The race detector already ignored the names that had expired before the thread's last getattr. The cycle check now does too, and 48 of 48 runs passed.
+
+**Remaining.** By the code, a shard that delays a retry for over 2 s has the effect that the pause had.
 
 **Rejected.** Suspending directory caching before the move, and ignoring leased sources until that suspension ends. A pause of the mount outlasts it.
 

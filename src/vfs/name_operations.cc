@@ -689,7 +689,7 @@ Task<Status> handle_rename(Request& request, Link source, Link destination, Node
 void Dispatcher::start_lookup(const KernelRequest& request, const char* name) {
   if (try_inline_lookup(request, name)) return;
   start_request(request, handle_lookup, to_link(request.node_id, name),
-                context_.rename_races.get_leased_names());
+                context_.rename_races.get_leased_names(request.thread_id));
 }
 
 void Dispatcher::forget_node(NodeId node_id, uint64_t lookup_count) {

@@ -40,6 +40,12 @@ absl::btree_set<NodeId> RenameRaceDetector::LeasedNames::list_parents(
   return node_ids;
 }
 
+RenameRaceDetector::LeasedNames RenameRaceDetector::get_leased_names(pid_t thread_id) const {
+  const auto lookups = lookups_.find(thread_id);
+  return {tables_, std::max(kernel_leases_.get_names().get_first_recent_number(),
+                            lookups == lookups_.end() ? 0 : lookups->second.min_name_number)};
+}
+
 // mkdir(2) is not repeated after ESTALE. With this wait, only a call that overlaps the other rename gets one.
 Task<> RenameRaceDetector::prepare_permission_check(pid_t thread_id) {
   const KernelNames& kernel_names = kernel_leases_.get_names();
@@ -76,7 +82,6 @@ Task<Status> RenameRaceDetector::check_lookup(pid_t thread_id, const Link& link,
   const Attributes& attributes = reply->attributes;
   if (is_refused) co_return refuse_lookup(thread_id);
 
-  leased_names.min_number = std::max(leased_names.min_number, lookups.min_name_number);
   std::vector<Link> sources = leased_names.list_links(attributes.inode_id);
   std::erase(sources, link);
   if (RIDGE_IS_BUG_PLANTED("rename-of-leased-name-wins-twice")) sources.clear();

@@ -45,9 +45,7 @@ class RenameRaceDetector {
 
   void record_leased_name(InodeId inode_id, NodeId parent_id, const Link& link);
   // Call it when a lookup arrives, before any wait.
-  LeasedNames get_leased_names() const {
-    return {tables_, kernel_leases_.get_names().get_first_recent_number()};
-  }
+  LeasedNames get_leased_names(pid_t thread_id) const;
   // Call it for each getattr, and the second before the reply to one of a directory.
   void record_getattr(pid_t thread_id) { lookups_.erase(thread_id); }
   Task<> prepare_permission_check(pid_t thread_id);

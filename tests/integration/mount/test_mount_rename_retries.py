@@ -10,7 +10,6 @@ from pathlib import Path
 
 import pytest
 from harness import repeat_in_background
-from known_issues import check_outcome, mark_known_issue
 from mount_support import mount_in_foreground, open_descriptor, pause_processes, start_python
 from test_mount_move_beside_rename import RENAMER_SCRIPT
 
@@ -29,8 +28,7 @@ def try_rename(source: Path | str, target: Path | str, source_descriptor: int | 
     return "renamed"
 
 
-@pytest.mark.parametrize("mode", ["noleases", pytest.param("leases", marks=mark_known_issue(
-    "after a pause, an outdated path and the cycle check each refuse the call", is_deterministic=False))])
+@pytest.mark.parametrize("mode", ["noleases", "leases"])
 def test_rename_to_the_same_name_outlasts_a_pause(start_cluster, mount_point, mode: str) -> None:
     """The two paths lead through two nodes of the parent, and the kernel has an entry of the target."""
     cluster = start_cluster(storage_count=1)
@@ -54,7 +52,7 @@ def test_rename_to_the_same_name_outlasts_a_pause(start_cluster, mount_point, mo
             with pause_processes(mount_process.pid):
                 time.sleep(PAUSE_S)
     assert all(os.listdir(other_root / str(index)) == ["name"] for index in range(CALLER_COUNT))
-    check_outcome(results, {"renamed"})
+    assert results == {"renamed"}
 
 
 def test_walk_that_repeats_after_a_failed_move_is_not_refused(start_cluster) -> None:
