@@ -12,4 +12,4 @@ Wrong guesses: a symbol of a static library that displaces another, and io_uring
 
 **Fix.** The attributes start from `pthread_attr_init`.
 
-**Test.** `test_burst_through_mounts_verifies[10000]` shows the mounts an overloaded host. CI had never taken that path on the old library, because its host is idle by then.
+**Test.** `test_burst_on_an_overloaded_host_verifies` gives the mounts the load of such a host. Its command failed three of three times without the fix. CI had never taken that path on the old library, because its host is idle by then.

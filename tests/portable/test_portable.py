@@ -1,5 +1,6 @@
 """Uses the results of `make portable` outside the checkout, with glibc 2.28 as the only system library."""
 
+import os
 import subprocess
 from pathlib import Path
 
@@ -56,15 +57,23 @@ def test_demo_passes(tree):
     run_command(SOURCE_DIRECTORY / "scripts/demo", tree / "bin/ridge")
 
 
-@pytest.mark.parametrize("runnable_thread_count", [1, 10_000])
-def test_burst_through_mounts_verifies(tree, tmp_path, runnable_thread_count):
-    """On an overloaded host a mount binds itself to a CPU, and batches its requests and replies."""
+def run_burst(tree, output_directory, *wrapper):
+    run_command(*wrapper, tree / "bin/ridge", "bench", "checkpoint", "--workload", "small", "--interface",
+                "mount", "--scale", "0.01", "--storage", "12", "--meta", "3", "--clients", "2", "--tls",
+                "--directory", output_directory)
+
+
+def test_burst_through_mounts_verifies(tree, tmp_path):
+    run_burst(tree, tmp_path)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can replace /proc/loadavg")
+def test_burst_on_an_overloaded_host_verifies(tree, tmp_path):
+    """There a mount binds itself to a CPU, and batches its requests and replies."""
     load_path = tmp_path / "loadavg"
-    load_path.write_text(f"0.00 0.00 0.00 {runnable_thread_count}/10000 1\n")
-    run_command("unshare", "--mount", "sh", "-c", 'mount --bind "$0" /proc/loadavg && exec "$@"', load_path,
-                tree / "bin/ridge", "bench", "checkpoint", "--workload", "small", "--interface", "mount",
-                "--scale", "0.01", "--storage", "12", "--meta", "3", "--clients", "2", "--tls",
-                "--directory", tmp_path)
+    load_path.write_text("0.00 0.00 0.00 10000/10000 1\n")
+    script = 'mount --bind "$0" /proc/loadavg && exec "$@"'
+    run_burst(tree, tmp_path, "unshare", "--mount", "sh", "-c", script, load_path)
 
 
 def test_parse_error_is_reported(tree):

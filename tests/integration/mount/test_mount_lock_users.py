@@ -128,4 +128,6 @@ def test_unlock_of_a_user_saves_writes_of_a_child_with_a_third_uid(
             child.stdin.write(b"\n")
             assert child.stderr.readline() == b"\n"
             fcntl.flock(lock, fcntl.LOCK_UN)
-        check_outcome((directories[1] / "data").read_bytes(), b"new")
+        contents = (directories[1] / "data").read_bytes()
+        assert contents in (b"old", b"new")
+        check_outcome(contents, b"new")

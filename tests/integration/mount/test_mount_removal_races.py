@@ -154,7 +154,9 @@ def test_rename_into_a_removed_descendant_gives_enoent(directories: Directories)
     (source / "descendant").mkdir(parents=True)
     with open_descriptor(source / "descendant", os.O_RDONLY) as descriptor:
         (directories[1] / "source/descendant").rmdir()
-        check_outcome(get_result(lambda: os.rename(source, "name", dst_dir_fd=descriptor)), "ENOENT")
+        result = get_result(lambda: os.rename(source, "name", dst_dir_fd=descriptor))
+    assert result in ("EINVAL", "ENOENT")
+    check_outcome(result, "ENOENT")
 
 
 NAME_CALLS = {

@@ -68,6 +68,7 @@ def test_waiting_save_spares_other_users(start_cluster) -> None:
         wait_until(lambda: path.stat().st_size >= 4 * MIB, "the write buffer is full")
         script = "exec 3> lock; flock 3; flock -u 3; head -c 8M /dev/zero > file; sync file"
         assert run_as_user(1001, root, script).stderr == b""
+        assert writer.poll() is None
     finally:
         cluster.run_local("start", "storage-2")
     # The other user has not waited for this save to fail.

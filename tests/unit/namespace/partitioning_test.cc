@@ -226,6 +226,7 @@ SIMULATION_TEST_F(Partitioning, QueuedAttributeChangesDoNotStarveChangesOfEntrie
     co_await create_directory(directory_id, name);
   }
   EXPECT_GT(change_count, 20);
+  EXPECT_LE(change_count, 2500);  // Seeds 1 to 6 give 936 to 1,728.
 }
 
 SIMULATION_TEST_F(Partitioning, AttributesTimesAndRemovalCoverAllPartitions) {
