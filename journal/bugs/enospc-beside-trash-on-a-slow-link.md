@@ -8,6 +8,6 @@ Found by a model-run check.
 
 **Fix.** The retry period restarts when the writer first finds trash on its full targets, and after each round of purges while it still does.
 
-**Cost.** A writer whose space other writers take waits until those targets have no trash.
+**Cost.** A writer whose space other writers take waits longer, for [a limited number of rounds](purges-block-a-write-forever.md).
 
 **Test.** `TrashSpace.WriterOnASlowLinkGetsTheSpaceOfItsPurge`, `test_slow_writer_gets_the_space_of_the_trash`.

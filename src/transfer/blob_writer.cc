@@ -33,6 +33,8 @@ constexpr size_t kRankedTargetCount = 4;
 constexpr Duration kSpaceQueryTimeout = 5s;
 // A put can make progress and then fail in every attempt, as on a link that corrupts or resets it.
 constexpr int kMaxRetryRestartCount = 4;
+// Other clients can refill the trash forever, with files that are too small to make room for a stripe.
+constexpr int kMaxPurgeRestartCount = 16;
 
 // True if the failure belongs to the target, so that another one may succeed.
 bool is_target_failure(ErrorCode code) {
@@ -417,7 +419,7 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
   // An attempt fails for good only if it began when no shard was freeing space.
   bool may_gain_space = true;
   bool has_purge_ended = false;
-  bool has_found_trash = false;
+  int purge_restart_count = 0;
   // While rebalancing runs, the map from the start of the wait for it, or from its last progress.
   std::shared_ptr<const ClusterMap> rebalancing_map;
   for (Backoff backoff(20ms, 500ms);; co_await wait_to_retry(backoff, has_purge_ended)) {
@@ -444,8 +446,11 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
     if (error.code != ErrorCode::kNoSpace)
       restart_retry_period(retry_state, stripe.busy_time, stripe.progress_time);
     // On a slow link one attempt outlasts the period, and the next one gets the space of its purge.
-    if (has_trash && (!std::exchange(has_found_trash, true) || has_purge_ended))
+    if (has_trash && (purge_restart_count == 0 || has_purge_ended) &&
+        purge_restart_count < kMaxPurgeRestartCount) {
+      ++purge_restart_count;
       retry_state.start_time = get_time();
+    }
     if (!has_no_target && !is_target_failure(error.code)) co_return error;
     const auto has_period_ended = [&] { return get_time() >= retry_state.start_time + options.retry_period; };
     // Rebalancing is as slow as its destinations, and may free other targets before the required ones.

@@ -36,6 +36,14 @@ class TrashSpace : public FileCluster {
       writers.spawn(put_share(index, file_count / kWriterCount));
     co_await writers.join();
   }
+
+  Task<> remove_small_files_until(const bool& is_stopping, TimePoint deadline) {
+    while (!is_stopping && get_time() < deadline) {
+      const TestFile file = co_await put_file("small", 1000, kOneMirror);
+      co_await remove_file(file);
+      co_await sleep_for(100ms);
+    }
+  }
 };
 
 SIMULATION_TEST_F(TrashSpace, WritersWaitOnlyForTheDeletionsOfTheirPurge) {
@@ -69,6 +77,21 @@ SIMULATION_TEST_F(TrashSpace, WriterOnASlowLinkGetsTheSpaceOfItsPurge) {
   simulator.get_network().set_send_rate("test", 40'000, SimulatedNetwork::Queueing::kFair);
   CO_ASSERT_OK(co_await client->put_file({}, "new", Bytes::take_string(make_random_bytes(2 * kMiB)),
                                          {.policy = kOneMirror}));
+}
+
+SIMULATION_TEST_F(TrashSpace, PurgesOfSmallFilesDoNotBlockALargeWriteForever) {
+  co_await fill_cluster();
+  const TimePoint start_time = get_time();
+  bool is_stopping = false;
+  TaskGroup remover;
+  remover.spawn(remove_small_files_until(is_stopping, start_time + 3min));
+  co_await sleep_for(1s);
+  EXPECT_ERROR(co_await client->put_file({}, "large", Bytes::take_string(make_random_bytes(2 * kMiB)),
+                                         {.policy = kOneMirror}),
+               ErrorCode::kNoSpace);
+  EXPECT_LT(get_time() - start_time, 2min);
+  is_stopping = true;
+  co_await remover.join();
 }
 
 }  // namespace
