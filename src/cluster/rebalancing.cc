@@ -87,8 +87,12 @@ std::vector<FillSet> make_fill_sets(std::span<const TargetFill> fills, Level lev
 
 class Rebalancer {
  public:
-  Rebalancer(ClusterConnection& connection, bool is_background)
-      : connection_(connection), is_background_(is_background) {}
+  // Without `pool_id`, it rebalances all pools.
+  Rebalancer(ClusterConnection& connection, bool is_background, std::optional<PoolId> pool_id = {})
+      : connection_(connection), is_background_(is_background), pool_id_(pool_id) {}
+
+  // Returns the pools that were uneven at the start of run().
+  const std::vector<PoolId>& get_uneven_pool_ids() const { return uneven_pool_ids_; }
 
   Task<Result<RebalanceResult>> run(RebalanceOptions options) {
     RIDGE_CO_ASSIGN(std::vector<TargetFill> fills, co_await measure_targets());
@@ -162,6 +166,7 @@ class Rebalancer {
       // This map may be newer than the reply's, and a pass compares its destinations with it.
       const TargetInfo* target = connection_.get_map()->find_target(report.id);
       if (target == nullptr || !is_target_writable(*target) || !report.is_reachable) continue;
+      if (pool_id_ && target->pool_id != *pool_id_) continue;
       TargetFill& fill = fills.emplace_back(report.id, report.status.capacity_bytes, report.status.live_bytes,
                                             target->pool_id, target->group_id);
       if (const auto source = sources_.find(report.id); source != sources_.end())
@@ -269,6 +274,7 @@ class Rebalancer {
 
   ClusterConnection& connection_;
   bool is_background_;
+  std::optional<PoolId> pool_id_;
   std::vector<PoolId> uneven_pool_ids_;
   absl::btree_map<TargetId, Source> sources_;  // Of the moves whose old blobs may still exist.
   Semaphore yield_mutex_{1};
@@ -289,44 +295,57 @@ Task<Result<RebalanceResult>> rebalance_targets(ClusterConnection& connection, R
 
 BackgroundRebalancer::BackgroundRebalancer(ClusterConnection& connection, Duration interval)
     : connection_(connection), interval_(interval) {
-  if (interval_ > 0s) task_.spawn(run_checks());
+  if (interval_ > 0s) tasks_.spawn(run_checks());
 }
 
-Task<bool> BackgroundRebalancer::has_uneven_targets() {
-  const Result<RebalanceResult> result = co_await Rebalancer(connection_, true).run({.is_dry_run = true});
-  co_return result.has_value() && result->excess_bytes > 0;
+Task<std::vector<PoolId>> BackgroundRebalancer::list_uneven_pools() {
+  Rebalancer rebalancer(connection_, true);
+  std::ignore = co_await rebalancer.run({.is_dry_run = true});
+  co_return rebalancer.get_uneven_pool_ids();
 }
 
-Task<Result<StartRebalancingReply>> BackgroundRebalancer::start_rebalancing(
-    const Identity& /*caller*/, StartRebalancingRequest /*request*/) {
+Task<Result<StartRebalancingReply>> BackgroundRebalancer::start_rebalancing(const Identity& /*caller*/,
+                                                                            StartRebalancingRequest request) {
   if (interval_ == 0s || is_rebalancing_suspended(connection_)) co_return StartRebalancingReply();
+  const auto is_requested = [&](PoolId pool_id) { return request.pool_id.value_or(pool_id) == pool_id; };
+  const auto is_running = [&] {
+    return std::ranges::any_of(
+        pools_, [&](const auto& entry) { return is_requested(entry.first) && entry.second.is_running; });
+  };
   const Semaphore::Permit permit = co_await request_mutex_.acquire();
-  if (!is_running_ && get_time() >= next_request_time_) {
-    next_request_time_ = get_time() + kMinRequestInterval;
-    if (co_await has_uneven_targets()) {
-      is_running_ = true;
-      requested_.notify_all();
-    }
+  if (is_running()) co_return StartRebalancingReply{true};
+  if (get_time() >= next_measurement_time_) {
+    next_measurement_time_ = get_time() + kMinRequestInterval;
+    uneven_pool_ids_ = co_await list_uneven_pools();
   }
-  co_return StartRebalancingReply{is_running_};
+  for (const PoolId pool_id : std::vector(uneven_pool_ids_)) {
+    if (is_requested(pool_id) && get_time() >= pools_[pool_id].next_request_time) start_run(pool_id);
+  }
+  co_return StartRebalancingReply{is_running()};
+}
+
+void BackgroundRebalancer::start_run(PoolId pool_id) {
+  if (!std::exchange(pools_[pool_id].is_running, true)) tasks_.spawn(rebalance_pool(pool_id));
+}
+
+Task<> BackgroundRebalancer::rebalance_pool(PoolId pool_id) {
+  const Result<RebalanceResult> result = co_await Rebalancer(connection_, true, pool_id).run({});
+  pools_[pool_id].is_running = false;
+  std::erase(uneven_pool_ids_, pool_id);
+  if (!result) spdlog::warn("background rebalancing is postponed: {}", result.error().message);
+  if (result && result->moved_bytes > 0)
+    spdlog::info("background rebalancing moved {} bytes", result->moved_bytes);
+  else
+    pools_[pool_id].next_request_time = get_time() + interval_;
 }
 
 Task<> BackgroundRebalancer::run_checks() {
-  // The first check that finds the targets uneven only measures, because deletions may be about to end that.
-  for (bool was_uneven = false;;) {
-    if (!is_running_) co_await requested_.wait_for(interval_);
-    if (!std::exchange(was_uneven, false) && !is_running_) {
-      was_uneven = co_await has_uneven_targets();
-      continue;
-    }
-    is_running_ = true;
-    const Result<RebalanceResult> result = co_await Rebalancer(connection_, true).run({});
-    is_running_ = false;
-    if (!result) spdlog::warn("background rebalancing is postponed: {}", result.error().message);
-    if (result && result->moved_bytes > 0)
-      spdlog::info("background rebalancing moved {} bytes", result->moved_bytes);
-    else
-      next_request_time_ = get_time() + interval_;
+  // The first check that finds a pool uneven only measures, because deletions may be about to end that.
+  for (std::vector<PoolId> pool_ids;;) {
+    co_await sleep_for(interval_);
+    for (const PoolId pool_id : pool_ids) start_run(pool_id);
+    pool_ids = co_await list_uneven_pools();
+    std::erase_if(pool_ids, [&](PoolId pool_id) { return pools_[pool_id].is_running; });
   }
 }
 

@@ -3,6 +3,8 @@
 // Moves blobs until each target holds its share: the same fraction of its capacity as its whole pool.
 // Targets that are down, failed or draining take no part, and the others are balanced against each other.
 
+#include <absl/container/btree_map.h>
+
 #include "cluster/connection.h"
 #include "protocol/space_messages.h"
 #include "runtime/task_group.h"
@@ -26,8 +28,8 @@ struct RebalanceResult {
 // within a quarter of it, or no blob can move.
 Task<Result<RebalanceResult>> rebalance_targets(ClusterConnection& connection, RebalanceOptions options = {});
 
-// Checks the targets at each `interval`, and rebalances them if they stay uneven. It yields
-// to resync and repair. An `interval` of zero turns it off.
+// Checks the targets at each `interval`, and rebalances each pool that stays uneven, independently of the
+// others. It yields to resync and repair. An `interval` of zero turns it off.
 class BackgroundRebalancer {
  public:
   BackgroundRebalancer(ClusterConnection& connection, Duration interval);
@@ -36,16 +38,23 @@ class BackgroundRebalancer {
                                                         StartRebalancingRequest request);
 
  private:
-  Task<bool> has_uneven_targets();
+  struct PoolState {
+    bool is_running = false;
+    TimePoint next_request_time = TimePoint::min();  // An earlier request starts nothing.
+  };
+
+  Task<std::vector<PoolId>> list_uneven_pools();
+  void start_run(PoolId pool_id);
+  Task<> rebalance_pool(PoolId pool_id);
   Task<> run_checks();
 
   ClusterConnection& connection_;
   Duration interval_;
-  bool is_running_ = false;
-  TimePoint next_request_time_ = TimePoint::min();  // An earlier request starts nothing.
+  absl::btree_map<PoolId, PoolState> pools_;
+  TimePoint next_measurement_time_ = TimePoint::min();  // An earlier request uses `uneven_pool_ids_`.
+  std::vector<PoolId> uneven_pool_ids_;
   Semaphore request_mutex_{1};
-  Condition requested_;
-  TaskGroup task_;
+  TaskGroup tasks_;
 };
 
 }  // namespace ridge

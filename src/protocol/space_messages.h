@@ -74,6 +74,8 @@ struct StartRebalancingRequest {
   static constexpr MethodId kMethod = 569;
   static constexpr Role kMinimumRole = Role::kUser;
   using Reply = StartRebalancingReply;
+
+  std::optional<PoolId> pool_id;  // Since format version 6. Without it, any pool counts.
 };
 
 inline constexpr ShardId kRebalancingShard{1};

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/format_version.h"
 #include "base/simulation_hooks.h"
 #include "cluster/trash_space.h"
 #include "runtime/task_group.h"
@@ -81,10 +82,19 @@ void record_server_failure(TargetMonitor& monitor, const ClusterMap& map, Target
   }
 }
 
-// Free space in too few failure domains is of no use until blobs have moved there. Returns true if they do.
-Task<bool> start_rebalancing(ClusterConnection& connection) {
-  const auto reply = co_await with_timeout(
-      kSpaceQueryTimeout, connection.call_shard(kRebalancingShard, StartRebalancingRequest{}));
+bool has_rebalancing_by_pool(const ClusterMap& map) {
+  return is_feature_enabled(Feature::kFormatVersion6, map.format_version);
+}
+
+// Free space in too few failure domains is of no use until blobs have moved there. Returns true if they do in
+// the pool of `full_target_ids`, or in any pool unless has_rebalancing_by_pool().
+Task<bool> start_rebalancing(ClusterConnection& connection, std::span<const TargetId> full_target_ids) {
+  if (full_target_ids.empty()) co_return false;
+  StartRebalancingRequest request;
+  if (has_rebalancing_by_pool(*connection.get_map()))
+    request.pool_id = connection.get_map()->find_target(full_target_ids.front())->pool_id;
+  const auto reply =
+      co_await with_timeout(kSpaceQueryTimeout, connection.call_shard(kRebalancingShard, request));
   co_return reply.has_value() && reply->has_value() && (*reply)->is_rebalancing;
 }
 
@@ -438,7 +448,7 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
       if (stripe.has_busy_target || has_trash || (co_await get_space_activity(connection_)).is_deleting)
         co_return Error{ErrorCode::kBusy, error.message};
       // The free space may be in domains that this chunk already uses.
-      if (!options.destination && co_await start_rebalancing(connection_))
+      if (!options.destination && co_await start_rebalancing(connection_, stripe.full_target_ids))
         co_return Error{ErrorCode::kBusy, error.message};
     }
     const bool has_no_target = error.code == ErrorCode::kRefused && options.allows_weak_placement;
@@ -454,7 +464,7 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
     if (!has_no_target && !is_target_failure(error.code)) co_return error;
     const auto has_period_ended = [&] { return get_time() >= retry_state.start_time + options.retry_period; };
     // Rebalancing is as slow as its destinations, and may free other targets before the required ones.
-    if (has_period_ended() && rebalancing_map && !stripe.full_target_ids.empty() &&
+    if (has_period_ended() && rebalancing_map && has_rebalancing_by_pool(*rebalancing_map) && !stripe.full_target_ids.empty() &&
         has_pool_freed_space(*rebalancing_map, *connection_.get_map(), stripe.full_target_ids.front())) {
       rebalancing_map = connection_.get_map();
       retry_state.start_time = get_time();
@@ -464,7 +474,7 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
     if (error.code != ErrorCode::kNoSpace || stripe.has_busy_target || has_trash) continue;
     if (!may_gain_space) co_return error;
     const bool is_rebalancing =
-        options.io_class == IoClass::kClient && co_await start_rebalancing(connection_);
+        options.io_class == IoClass::kClient && co_await start_rebalancing(connection_, stripe.full_target_ids);
     if (!is_rebalancing || !rebalancing_map)
       rebalancing_map = is_rebalancing ? connection_.get_map() : nullptr;
     const GetSpaceActivityReply activity = co_await get_space_activity(connection_);

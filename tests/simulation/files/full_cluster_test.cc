@@ -1,5 +1,6 @@
 // An accepted write can be protected, and a write fails only if live data fills the cluster.
 
+#include "layout/pools.h"
 #include "simulation/files/file_cluster.h"
 #include "storage/segment_format.h"
 
@@ -88,6 +89,29 @@ class FullCluster : public FileCluster {
     files.push_back(std::move(file));
     co_await expect_protection();
     EXPECT_LT((co_await get_status()).counts.stored_bytes, 2 * kMiB);
+  }
+
+  // Adds a pool with data and a new, slow server, whose rebalancing takes many minutes.
+  Task<> add_rebalancing_pool() {
+    const auto add_server = [this](const char* name) {
+      StorageServerOptions& options = cluster->get_storage_options(name);
+      options.pool_name = "growing";
+      options.targets.front().capacity_bytes = kGiB;
+      cluster->start_node(name);
+      return cluster->wait_until_ready();
+    };
+    CO_ASSERT_OK(co_await add_server("storage-8"));
+    co_await put_files(400, 3 * kFileSize, {.pool_ids = {derive_pool_id("growing")}}, "growing");
+    CO_ASSERT_OK(co_await add_server("storage-9"));
+    cluster->get_host("storage-9").get_disk().set_conditions({.bytes_per_second = kMiB / 10});
+    co_await sleep_for(30s);
+  }
+
+  Task<> remove_files_periodically(Duration interval) {
+    for (; !files.empty(); files.pop_back()) {
+      co_await sleep_for(interval);
+      co_await remove_file(files.back());
+    }
   }
 
   std::vector<TestFile> files;
@@ -256,6 +280,28 @@ SIMULATION_TEST_F(FullCluster, WritersWaitWhileRebalancingFreesOtherTargets) {
   CO_ASSERT_OK(co_await client->put_file({}, "wide", Bytes::take_string(make_random_bytes(kMiB)),
                                          {.policy = Policy{.data_mirror_count = 1, .geometry = {8, 2}}}));
   co_await expect_protection();
+}
+
+SIMULATION_TEST_F(FullCluster, WritersDoNotWaitForRebalancingOfAnotherPool) {
+  co_await start_small_cluster();
+  co_await fill_cluster(kOneMirror);
+  co_await add_rebalancing_pool();
+  TaskGroup removals;
+  removals.spawn(remove_files_periodically(20s));
+  const TimePoint start_time = get_time();
+  EXPECT_ERROR(co_await client->put_file({}, "large", Bytes::take_string(make_random_bytes(4 * kMiB)),
+                                         {.policy = kOneMirror}),
+               ErrorCode::kNoSpace);
+  EXPECT_LT(get_time() - start_time, 20s);
+}
+
+SIMULATION_TEST_F(FullCluster, FullPoolRebalancesBesideAnotherPool) {
+  co_await start_small_cluster(3);
+  const size_t file_count = co_await fill_cluster(kTwoMirrors);
+  co_await add_rebalancing_pool();
+  cluster->start_node("storage-3");
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  EXPECT_GT(co_await fill_cluster(kTwoMirrors), file_count / 4);
 }
 
 // The faults of journal/352-twenty-bursts.md.
