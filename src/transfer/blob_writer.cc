@@ -464,7 +464,8 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
     if (!has_no_target && !is_target_failure(error.code)) co_return error;
     const auto has_period_ended = [&] { return get_time() >= retry_state.start_time + options.retry_period; };
     // Rebalancing is as slow as its destinations, and may free other targets before the required ones.
-    if (has_period_ended() && rebalancing_map && has_rebalancing_by_pool(*rebalancing_map) && !stripe.full_target_ids.empty() &&
+    if (has_period_ended() && rebalancing_map && has_rebalancing_by_pool(*rebalancing_map) &&
+        !stripe.full_target_ids.empty() &&
         has_pool_freed_space(*rebalancing_map, *connection_.get_map(), stripe.full_target_ids.front())) {
       rebalancing_map = connection_.get_map();
       retry_state.start_time = get_time();
@@ -473,8 +474,8 @@ Task<Result<Deferral>> BlobWriter::store_first_copy(std::vector<PendingUnit> uni
     may_gain_space |= has_trash;
     if (error.code != ErrorCode::kNoSpace || stripe.has_busy_target || has_trash) continue;
     if (!may_gain_space) co_return error;
-    const bool is_rebalancing =
-        options.io_class == IoClass::kClient && co_await start_rebalancing(connection_, stripe.full_target_ids);
+    const bool is_rebalancing = options.io_class == IoClass::kClient &&
+                                co_await start_rebalancing(connection_, stripe.full_target_ids);
     if (!is_rebalancing || !rebalancing_map)
       rebalancing_map = is_rebalancing ? connection_.get_map() : nullptr;
     const GetSpaceActivityReply activity = co_await get_space_activity(connection_);
