@@ -1,5 +1,8 @@
 // An accepted write can be protected, and a write fails only if live data fills the cluster.
 
+#include <absl/container/flat_hash_set.h>
+
+#include "cluster/rebalancing.h"
 #include "layout/pools.h"
 #include "simulation/files/file_cluster.h"
 #include "storage/segment_format.h"
@@ -302,6 +305,27 @@ SIMULATION_TEST_F(FullCluster, FullPoolRebalancesBesideAnotherPool) {
   cluster->start_node("storage-3");
   CO_ASSERT_OK(co_await cluster->wait_until_ready());
   EXPECT_GT(co_await fill_cluster(kTwoMirrors), file_count / 4);
+}
+
+// Six units share five domains, and four domains would give the same fault tolerance.
+SIMULATION_TEST_F(FullCluster, RebalancingLeavesNoDomainOfAChunkUnused) {
+  co_await start_small_cluster(5);
+  const std::vector<TestFile> striped_files =
+      co_await put_files(60, kFileSize, kTwoMirrorsWithParity, "striped");
+  co_await fill_cluster(kOneMirror);
+  co_await expect_protection();
+  co_await set_paused(true);
+  cluster->get_storage_options("storage-5").failure_domain = "storage-0";
+  cluster->start_node("storage-5");
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  EXPECT_GT((co_await rebalance_targets(get_connection())).value().moved_bytes, 0);
+  for (const TestFile& file : striped_files) {
+    absl::flat_hash_set<std::string> domain_names;
+    for (const MirrorReport& mirror : (co_await describe_layout(file)).mirrors) {
+      for (const std::string& name : mirror.server_names) domain_names.insert(cluster->get_domain_name(name));
+    }
+    EXPECT_EQ(domain_names.size(), 5) << file.name;
+  }
 }
 
 // The faults of journal/352-twenty-bursts.md.

@@ -7,6 +7,7 @@
 #include "base/simulation_hooks.h"
 #include "cluster/target_states.h"
 #include "layout/health.h"
+#include "layout/merge_rule.h"
 #include "layout/placement.h"
 
 namespace ridge {
@@ -24,12 +25,16 @@ bool is_target_up(const ClusterMap& map, TargetId target_id) {
   return target != nullptr && target->state == TargetState::kUp;
 }
 
-// Returns the map as it will be once the targets that are down have returned, or nullopt if none is down.
-std::optional<ClusterMap> make_recovered_map(const ClusterMap& map) {
-  if (!has_down_target(map) || RIDGE_IS_BUG_PLANTED("move-ignores-down-targets")) return std::nullopt;
+// Returns the map as it will be once the targets that are down have returned and the moves have freed space
+// on `source_id`, or nullopt if that changes no placement.
+std::optional<ClusterMap> make_recovered_map(const ClusterMap& map, TargetId source_id) {
+  if ((!has_down_target(map) && !is_target_nearly_full(*map.find_target(source_id))) ||
+      RIDGE_IS_BUG_PLANTED("move-ignores-down-targets"))
+    return std::nullopt;
   ClusterMap recovered_map = map;
   for (TargetInfo& target : recovered_map.targets) {
     if (target.state == TargetState::kDown) target.state = TargetState::kUp;
+    if (target.id == source_id) target.available_bytes = target.capacity_bytes;
   }
   return recovered_map;
 }
@@ -181,7 +186,8 @@ Task<Result<EvacuateTargetReply>> TargetEvacuator::evacuate_target(const Identit
       if (has_blob(snapshot->chunk, keeps_space)) continue;
       ChunkAssignment task{file.inode.id, chunk.index, scope};
       const ClusterMap& map = state_.shard.get_map();
-      if (std::exchange(recovered_epoch, map.epoch) != map.epoch) recovered_map = make_recovered_map(map);
+      if (std::exchange(recovered_epoch, map.epoch) != map.epoch)
+        recovered_map = make_recovered_map(map, source.id);
       const uint64_t byte_count =
           destinations.empty()
               ? plan_group_move(snapshot->chunk, source, groups, map, task.scope)
