@@ -29,3 +29,4 @@ with a generation of only zeros, which `mirror split` returned, and that `fsync`
 | Remove the mechanism (chosen) | The promise has no exception, and the stall is a known issue again |
 
 **Test** of the loss: `test_immediate_write_is_protected_after_a_second_conversion`.
+That of the stall is expected to fail: `test_immediate_write_does_not_need_the_pool_of_an_unfinished_conversion`.

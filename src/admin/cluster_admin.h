@@ -60,6 +60,8 @@ struct WaitOptions {
   // A file does not count as lost if it only lacks bytes that were never saved, and its other bytes meet the
   // wait's condition.
   bool is_for_maintenance = false;
+  // If not empty, such a file needs redundancy only in its chunks with a blob on these servers.
+  std::vector<std::string> stopped_server_names;
 };
 
 // Waits until all that was saved before the call is protected, also while writers continue. A file is

@@ -4,6 +4,7 @@
 
 #include "admin/cluster_admin.h"
 #include "admin/cluster_view.h"
+#include "admin/unaffected_lost_files.h"
 #include "cluster/operator_command.h"
 
 namespace ridge {
@@ -65,6 +66,11 @@ class ClusterWait {
       RIDGE_CO_ASSIGN(reply, co_await connection_.call_shard(shard_id, request));
       request.barrier = reply.barrier;
     } while (!reply.is_finished);
+    if (reply.lost_file_count == 0 || is_repair_only_ || options_.stopped_server_names.empty())
+      co_return EmptyReply();
+    RIDGE_CO_ASSIGN(const bool is_unaffected,
+                    co_await are_lost_files_unaffected(connection_, shard_id, options_.stopped_server_names));
+    if (is_unaffected) reply.failed_save_file_count += std::exchange(reply.lost_file_count, 0);
     co_return EmptyReply();
   }
 

@@ -5,6 +5,8 @@
 #include <fmt/format.h>
 
 #include "admin/cluster_view.h"
+#include "admin/outage_count.h"
+#include "base/format_version.h"
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "client/namespace/tree_jobs.h"
@@ -46,12 +48,32 @@ Task<Status> run_removal(FileBatch& batch, const StoreEntry& root, bool should_i
   co_return status.has_error_code(ErrorCode::kInterrupted) && batch.is_stopping() ? Status() : status;
 }
 
-Task<Status> print_totals(FileBatch& batch, const StoreEntry& entry) {
+// The stored counts treat targets that are down as intact. Returns the further unprotected files of `entry`.
+Task<Result<uint64_t>> count_exposed_files(Session& session, const StoreEntry& entry, const ClusterMap& map) {
+  const Attributes& attributes = entry.attributes;
+  if (attributes.type == FileType::kDirectory) {
+    co_return co_await count_files_exposed_by_outage(session.get_connection(), session.get_credentials(),
+                                                     attributes.inode_id, map);
+  }
+  if (attributes.type != FileType::kRegular) co_return 0;
+  RIDGE_CO_ASSIGN(const LayoutReport report,
+                  co_await session.get_file_admin().describe_layout(attributes.inode_id));
+  co_return uint64_t{!report.is_protected};
+}
+
+// `outage_map` has the targets that are down, or is null.
+Task<Status> print_totals(FileBatch& batch, const ClusterMap* outage_map, const StoreEntry& entry) {
   const Semaphore::Permit permit = co_await batch.acquire_walk_permit();
   Session& session = batch.get_session();
-  RIDGE_CO_ASSIGN(const TreeTotals totals,
+  // In this order, a server that is declared failed meanwhile makes the count too high instead of too low.
+  uint64_t exposed_count = 0;
+  if (outage_map != nullptr) {
+    RIDGE_CO_ASSIGN(exposed_count, co_await count_exposed_files(session, entry, *outage_map));
+  }
+  RIDGE_CO_ASSIGN(TreeTotals totals,
                   co_await measure_tree(session.get_client().get_shard_caller(), session.get_credentials(),
                                         entry.attributes.inode_id, make_observer(batch, entry)));
+  totals.unprotected_file_count = std::min(totals.unprotected_file_count + exposed_count, totals.file_count);
   batch.get_report().add_object(
       {{"path", entry.path},
        {"file_count", totals.file_count},
@@ -83,20 +105,24 @@ Task<> wait_for_recheck(FileBatch& batch, ShardId shard_id) {
 }
 
 Task<Status> run_du(FileBatch& batch, const FileArguments& /*arguments*/) {
-  const std::shared_ptr<const ClusterMap> map = batch.get_session().get_connection().get_map();
-  if (const auto names = list_down_servers(*map); !names.empty()) {
+  RIDGE_CO_ASSIGN(const ClusterView view, co_await fetch_cluster_view(batch.get_session().get_connection()));
+  const ClusterMap& map = view.map;
+  const bool can_count_outage = is_feature_enabled(Feature::kFormatVersion6, map.format_version);
+  const std::vector<std::string> names = list_down_servers(map);
+  if (!names.empty() && !can_count_outage) {
     print_error(
-        fmt::format("the counts treat the unreachable servers {} as intact; 'ridge resync wait' does not",
+        fmt::format("until 'ridge upgrade finalize', the counts treat the unreachable servers {} as intact",
                     fmt::join(names, " ")));
   }
-  if (std::ranges::count(map->targets, TargetState::kFailed, &TargetInfo::state) > 0) {
+  if (std::ranges::count(map.targets, TargetState::kFailed, &TargetInfo::state) > 0) {
     TaskGroup waits;
-    for (uint32_t id = 1; id <= map->get_shard_count(); ++id)
+    for (uint32_t id = 1; id <= map.get_shard_count(); ++id)
       waits.spawn(wait_for_recheck(batch, ShardId{id}));
     co_await waits.join();
   }
+  const ClusterMap* outage_map = !names.empty() && can_count_outage ? &map : nullptr;
   co_return co_await batch.visit_entries({Selection::Types::kAll},
-                                         std::bind_front(print_totals, std::ref(batch)));
+                                         std::bind_front(print_totals, std::ref(batch), outage_map));
 }
 
 }  // namespace

@@ -99,6 +99,18 @@ void FileWriter::start_storing(Change& change) {
 }
 
 Task<> FileWriter::store_blobs(Change& change) {
+  // Only a commit frees the space of overwritten bytes, so later versions must not take the space that it
+  // needs. A batch never has two changes of one chunk, so it does not wait for this one.
+  const auto is_overwritten = [&](const std::unique_ptr<Change>& other) {
+    return other->sequence < change.sequence && other->chunk_index &&
+           other->chunk_index == change.chunk_index &&
+           !intersect_ranges(other->buffer.get_ranges(), change.buffer.get_ranges()).empty();
+  };
+  if (const auto other = std::find_if(queue_.rbegin(), queue_.rend(), is_overwritten);
+      other != queue_.rend()) {
+    co_await wait_for_sequence((*other)->sequence);
+    change.store_time = get_time();
+  }
   const std::shared_ptr<const FileLayout> layout = layout_;
   std::vector<Task<Result<std::unique_ptr<StoredChunk>>>> tasks;
   for (ChunkData& chunk : cut_chunks(change.buffer, change.base_offset)) {

@@ -42,6 +42,8 @@ struct ListUnprotectedFilesRequest {
   std::vector<TargetId> down_target_ids;  // They count as down, whatever the map says.
   bool is_estimate_only = false;
   UnprotectedScanCursor cursor;
+  // Lists exactly the files that are unprotected only because targets are down. Since format version 6.
+  bool is_outage_only = false;
 };
 
 // Returns the names and attributes of an inode once no cross-shard transaction is about to change it.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "cluster/target_states.h"
 #include "layout/copy_plan.h"
 #include "layout/health.h"
 #include "runtime/task_group.h"
@@ -294,6 +295,28 @@ Task<Result<ByteChain>> ChunkTask::rebuild_unit(const Layer& layer, size_t unit_
                        "the rebuilt bytes of blob {} do not match its write-time checksum", blob.blob_id);
 }
 
+// The units of a stale copy cannot be rearranged, because that needs the chunk's present generation. If the
+// copy becomes current, resync moves those that violate the placement rule.
+bool ChunkTask::may_overlap_other_mirrors(MirrorId mirror_id, BlobId blob_id) const {
+  const ChunkCopy* copy = find_copy(chunk_, mirror_id);
+  if (copy == nullptr || copy->generation == chunk_.generation || request_.plan.destination ||
+      !has_blob(*copy, [&](const BlobRef& blob) { return blob.blob_id == blob_id; }))
+    return false;
+  // A target that is only down, or does not answer, may offer a placement by the rule later.
+  return request_.excluded_target_ids.empty() && !has_down_target(*map_) &&
+         count_usable_domains(*map_) >= chunk_.copies.size();
+}
+
+ChunkPlacement ChunkTask::make_stripe_placement(MirrorId mirror_id, Generation generation) const {
+  Chunk chunk{.copies = {*find_copy(chunk_, mirror_id)}};
+  for (const BlobReplacement& replacement : reply_.result.replacements) {
+    visit_blobs(chunk, [&](BlobRef& blob) {
+      if (blob.blob_id == replacement.old_blob_id) blob = replacement.new_blob;
+    });
+  }
+  return make_generation_placement(std::move(chunk), request_.plan, *map_, generation);
+}
+
 Task<Status> ChunkTask::replace_blob(BlobId blob_id) {
   const std::vector<UnitLocation> locations = locate_blob(chunk_, blob_id);
   if (locations.empty())
@@ -304,15 +327,28 @@ Task<Status> ChunkTask::replace_blob(BlobId blob_id) {
                    .unit_set_id = unit_index < layer->units.size() ? 0 : get_unit_set_id(*layer),
                    .blob = &new_blob};
   unit.assigned_domain_id = assignment_.take_domain(unit.slot);
-  RIDGE_CO_TRY(
-      blob_writer_.check_placement({&unit.slot, 1}, get_placement(layer->generation), make_store_options()));
+  const auto check_unit = [&](const ChunkPlacement& placement) {
+    return blob_writer_.check_placement({&unit.slot, 1}, placement, make_store_options());
+  };
+  ChunkPlacement& chunk_placement = get_placement(layer->generation);
+  std::optional<ChunkPlacement> stripe_placement;
+  if (const Status status = check_unit(chunk_placement); !status) {
+    if (!may_overlap_other_mirrors(mirror_id, blob_id)) co_return status;
+    stripe_placement = make_stripe_placement(mirror_id, layer->generation);
+    RIDGE_CO_TRY(check_unit(*stripe_placement));
+  }
   Result<ByteChain> data = Error{};
   for (const UnitLocation& location : locations) {
     if (!data) data = co_await rebuild_unit(*location.layer, location.unit_index);
   }
   RIDGE_CO_ASSIGN(unit.data, std::move(data));
-  RIDGE_CO_TRY(co_await blob_writer_.store_units({std::move(unit)}, get_placement(layer->generation), *this,
-                                                 make_store_options()));
+  RIDGE_CO_TRY(co_await blob_writer_.store_units({std::move(unit)},
+                                                 stripe_placement ? *stripe_placement : chunk_placement,
+                                                 *this, make_store_options()));
+  if (stripe_placement) {
+    if (const TargetInfo* target = map_->find_target(new_blob.target_id))
+      chunk_placement.add_unit(make_unit_slot(mirror_id, *layer, unit_index), *target);
+  }
   reply_.result.replacements.push_back({blob_id, new_blob});
   co_return {};
 }

@@ -130,7 +130,7 @@ bool Compactor::is_worth_compacting(const SegmentInfo& segment, bool is_space_lo
 std::optional<SegmentId> Compactor::select_segment() {
   const bool may_move_blobs = has_excess_garbage() && !should_yield_to_burst();
   const bool is_space_low = engine_.budget.get_client_bytes() < engine_.index.get_garbage_bytes();
-  const uint64_t free_bytes = engine_.budget.get_free_bytes();
+  const uint64_t free_bytes = engine_.budget.get_compaction_bytes();
   std::optional<SegmentId> best_id;
   double best_fraction = 0;
   for (const auto& [segment_id, segment] : engine_.index.get_segments()) {

@@ -46,6 +46,10 @@ uint64_t SpaceBudget::get_capacity() {
   return configured_capacity_ == 0 ? disk_bytes_ : std::min(configured_capacity_, disk_bytes_);
 }
 
+uint64_t SpaceBudget::get_compaction_bytes() const {
+  return subtract_saturating(usable_bytes_, index_.get_stored_bytes() + claimed_bytes_);
+}
+
 uint64_t SpaceBudget::get_free_bytes() {
   const uint64_t capacity_bytes = get_capacity();
   return subtract_saturating(std::min(capacity_bytes, usable_bytes_),

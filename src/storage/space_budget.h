@@ -47,7 +47,9 @@ class SpaceBudget {
   }
 
   uint64_t get_capacity();
-  // What compaction may use.
+  // What compaction may use. It does not depend on the configured capacity, which may have been lowered.
+  uint64_t get_compaction_bytes() const;
+  // The unused part of the capacity.
   uint64_t get_free_bytes();
   // What resync may use.
   uint64_t get_resync_bytes();

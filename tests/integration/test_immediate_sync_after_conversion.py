@@ -4,6 +4,7 @@ import os
 
 import pytest
 from harness import manage_cluster, wait_until
+from known_issues import check_outcome, mark_known_issue
 
 
 @pytest.fixture
@@ -60,3 +61,13 @@ def test_immediate_write_is_protected_after_a_second_conversion(cluster, is_inte
     cluster.run_local("wipe", *first_mirror["servers"])
     cluster.run_local("start", *first_mirror["servers"], *second_mirror["servers"])
     assert cluster.run("cat", "ridge:/file").stdout == contents
+
+
+@pytest.mark.slow
+@mark_known_issue("an immediate write needs the new mirrors of an unfinished conversion")
+def test_immediate_write_does_not_need_the_pool_of_an_unfinished_conversion(cluster):
+    cluster.write_file("/file", b"old contents")
+    interrupt_conversion(cluster, "-N", 2, "--pool", "cold")
+    cluster.run_local("kill", "storage-2", "storage-3")
+    wait_for_servers(cluster, 2)
+    check_outcome(cluster.run("cp", "-", "ridge:/file", stdin=b"new contents", exit_code=None).returncode, 0)

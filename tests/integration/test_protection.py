@@ -6,7 +6,6 @@ import os
 import pytest
 from file_trees import MIB, make_bytes, write_files
 from harness import manage_cluster, wait_until
-from known_issues import check_outcome, mark_known_issue
 from test_maintenance import has_redundancy, list_layouts, list_names, write_tree
 
 CONTENTS = make_bytes(300_000, "protection")
@@ -199,34 +198,42 @@ def test_refused_conversion_deletes_a_mirror_together_with_its_parity(start_pool
     assert list_mirror_ids(cluster, "/a") == [1, 2, 3, 4]
 
 
-@mark_known_issue("`du` counts the blobs of a server that is down as intact")
-def test_du_counts_a_file_on_a_stopped_server_as_unprotected(start_cluster):
-    cluster = start_cluster(storage_count=2, has_trash=True)
-    cluster.run("policy", "set", "ridge:/", "-N", 2)
-    cluster.write_file("/a", CONTENTS)
+@pytest.mark.parametrize("has_quota", [False, True])
+def test_du_counts_a_file_on_a_stopped_server_as_unprotected(start_cluster, has_quota):
+    cluster = start_cluster(storage_count=3, has_trash=True)
+    for name, mirror_count in (("a", 2), ("other", 2), ("a/three", 3), ("a/one", 1)):
+        cluster.run("mkdir", f"ridge:/{name}")
+        cluster.run("policy", "set", f"ridge:/{name}", "-N", mirror_count)
+        for index in range(8):
+            cluster.write_file(f"/{name}/{index}", CONTENTS)
+    if has_quota:
+        cluster.run("quota", "set", "ridge:/a", "--bytes", "1G")
     cluster.wait_for_resync()
-    cluster.run_local("kill", "storage-0")
-    wait_until(lambda: cluster.get_status()["unprotected_file_count"] == 1, "status counts the file")
-    check_outcome(cluster.run_json("du", "ridge:/")[0]["unprotected_file_count"], 1)
+    paths = [f"/a/{index}" for index in range(8)]
+    servers = [{name for mirror in cluster.get_layout(path)["mirrors"] for name in mirror["servers"]}
+               for path in paths]
+    stopped_server = min(servers[0])
+    expected_counts = {path: int(stopped_server in names) for path, names in zip(paths, servers, strict=True)}
+    expected_counts |= {"/a": 8 + sum(expected_counts.values()), "/a/three": 0, "/a/one": 8}
+    cluster.run_local("kill", stopped_server)
+    rows = cluster.run_json("du", *(f"ridge:{path}" for path in expected_counts))
+    assert {row["path"]: row["unprotected_file_count"] for row in rows} == expected_counts
+    cluster.run_local("start", stopped_server)
+    wait_until(lambda: cluster.run_json("du", "ridge:/a")[0]["unprotected_file_count"] == 8,
+               "only the files with one mirror are unprotected")
 
 
 @pytest.mark.slow
-@mark_known_issue("a mount stores all queued versions of a chunk at once", is_deterministic=False)
 def test_overwrites_of_one_file_fit_in_an_empty_cluster(start_cluster):
     cluster = start_cluster("--capacity", "64M", storage_count=6)
     contents = make_bytes(32 * MIB)
-    error_number = 0
-    try:
-        with open(cluster.mount() / "a", "wb", buffering=0) as file:
-            for _ in range(100):
-                os.pwrite(file.fileno(), contents, 0)
-    except OSError as error:
-        error_number = error.errno
-    check_outcome(error_number, 0)
+    with open(cluster.mount() / "a", "wb", buffering=0) as file:
+        for _ in range(100):
+            os.pwrite(file.fileno(), contents, 0)
+    assert cluster.read_file("/a") == contents
 
 
 @pytest.mark.slow
-@mark_known_issue("a target that stores more than its capacity does not compact")
 def test_deletions_free_space_after_the_capacity_is_lowered(start_cluster, tmp_path):
     cluster = start_cluster("--capacity", "256M", storage_count=1)
     cluster.run("policy", "set", "ridge:/", "-N", 1)
@@ -236,4 +243,4 @@ def test_deletions_free_space_after_the_capacity_is_lowered(start_cluster, tmp_p
     cluster.run_local("up", "--capacity", "32M")
     cluster.run("rm", *(f"ridge:/tree/{name}" for index, name in enumerate(names) if index % 10 != 0))
     wait_until(lambda: cluster.get_status()["pending_deletion_count"] == 0, "the blobs are deleted")
-    check_outcome(cluster.run("cp", "-", "ridge:/new", stdin=CONTENTS, exit_code=None).returncode, 0)
+    cluster.write_file("/new", CONTENTS)

@@ -65,3 +65,31 @@ def test_attaching_a_running_target_keeps_its_drain(start_cluster):
     [target] = cluster.run_json("server", "list", "--targets", "storage-0")
     cluster.run("disk", "attach", "storage-0", target["directory"])
     assert cluster.run_json("server", "list", "storage-0")[0]["draining"]
+
+
+def test_stale_mirror_does_not_block_a_drain(start_cluster):
+    cluster = start_cluster(storage_count=5, has_trash=True)
+    cluster.run("policy", "set", "ridge:/", "-N", 3, "--ec", "3+1")
+    root = cluster.mount()
+    for index in range(40):
+        (root / str(index)).write_bytes(os.urandom(400_000))
+    cluster.wait_for_resync()
+    cluster.run("mirror", "set", "-r", "--mirror-id", 2, "--flags", "nosync", "ridge:/")
+    for path in root.iterdir():
+        with open(path, "r+b") as file:
+            file.write(b"changed")
+    cluster.wait_for_resync()
+
+    def read_stale_mirrors():
+        return [cluster.run("mirror", "read", "--mirror-id", 2, "--allow-stale", f"ridge:/{index}").stdout
+                for index in range(40)]
+
+    stale_contents = read_stale_mirrors()
+    cluster.run("server", "remove", "storage-0", "--timeout", "4m")
+    cluster.run_local("kill", "storage-0")
+    assert read_stale_mirrors() == stale_contents
+    cluster.run("fsck")
+    cluster.run("mirror", "set", "-r", "--mirror-id", 2, "--flags", "^nosync", "ridge:/")
+    cluster.wait_for_resync()
+    assert min(cluster.get_layout(f"/{index}")["fault_tolerance"] for index in range(40)) >= 2
+    cluster.run("fsck")

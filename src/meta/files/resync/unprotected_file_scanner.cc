@@ -31,10 +31,11 @@ void UnprotectedFileScanner::add_handlers(RpcService& service) {
 
 // With an `outage_map` it selects the files that the outage exposes, and otherwise all.
 bool UnprotectedFileScanner::scan_targets(Transaction& transaction, const TargetSet& target_ids,
-                                          const ClusterMap* outage_map, UnprotectedScanCursor& cursor,
-                                          std::vector<InodeId>& inode_ids) {
+                                          const ClusterMap* outage_map, bool is_outage_only,
+                                          UnprotectedScanCursor& cursor, std::vector<InodeId>& inode_ids) {
   if (target_ids.empty()) return true;
   for (const FileChunks& file : state_.scan_target_chunks(transaction, target_ids, cursor.target_cursor)) {
+    if (is_outage_only && !is_file_protected(file.inode.contents.layout)) continue;
     const auto is_selected = [&](const Chunk& chunk) {
       return outage_map == nullptr || is_exposed_by_outage(file.inode.contents.layout, chunk, *outage_map);
     };
@@ -63,7 +64,7 @@ bool UnprotectedFileScanner::scan_queue(Transaction& transaction, UnprotectedSca
   return cursor.position == UINT64_MAX;
 }
 
-std::vector<InodeId> UnprotectedFileScanner::scan_page(const ClusterMap* outage_map,
+std::vector<InodeId> UnprotectedFileScanner::scan_page(const ClusterMap* outage_map, bool is_outage_only,
                                                        UnprotectedScanCursor& cursor) {
   const BackgroundTransaction transaction(state_.leadership);
   state_.map_tracker.update_map(*transaction);
@@ -71,8 +72,8 @@ std::vector<InodeId> UnprotectedFileScanner::scan_page(const ClusterMap* outage_
   bool is_finished = true;
   switch (kPhases.at(cursor.phase_index)) {
     case Phase::kUncheckedTargets:
-      is_finished =
-          scan_targets(*transaction, state_.map_tracker.get_unchecked_targets(), nullptr, cursor, inode_ids);
+      is_finished = scan_targets(*transaction, state_.map_tracker.get_unchecked_targets(), nullptr, false,
+                                 cursor, inode_ids);
       break;
     case Phase::kLedger:
       is_finished = scan_ledger(*transaction, cursor, inode_ids);
@@ -84,7 +85,7 @@ std::vector<InodeId> UnprotectedFileScanner::scan_page(const ClusterMap* outage_
     case Phase::kDownTargets:
       if (outage_map != nullptr && !RIDGE_IS_BUG_PLANTED("tree-wait-ignores-down-servers")) {
         is_finished = scan_targets(*transaction, list_targets(*outage_map, TargetState::kDown), outage_map,
-                                   cursor, inode_ids);
+                                   is_outage_only, cursor, inode_ids);
       }
   }
   if (is_finished) cursor = {cursor.phase_index + 1};
@@ -115,11 +116,14 @@ Task<Result<ListUnprotectedFilesRequest::Reply>> UnprotectedFileScanner::list_fi
   if (!shard.get_inodes().get_ledger().get_header(*BackgroundTransaction(state_.leadership)).is_complete())
     RIDGE_CO_TRY(co_await shard.get_quotas().get_tracker().wait_until_exact());
   UnprotectedScanCursor& cursor = request.cursor;
+  static_assert(kPhases.back() == Phase::kDownTargets);
+  if (request.is_outage_only) cursor.phase_index = kPhases.size() - 1;
   for (const TimePoint deadline = get_time() + kRequestTime;
        cursor.phase_index < kPhases.size() && reply.files.empty() && get_time() < deadline;) {
     co_await shard.get_scheduler().wait_for_step_turn(identity, request.kMethod, request.header);
-    RIDGE_CO_ASSIGN(reply.files, co_await locate_tree_files(shard, caller, request.inode_id,
-                                                            scan_page(outage_map, cursor)));
+    RIDGE_CO_ASSIGN(reply.files,
+                    co_await locate_tree_files(shard, caller, request.inode_id,
+                                               scan_page(outage_map, request.is_outage_only, cursor)));
   }
   if (!reply.files.empty()) RIDGE_CO_TRY(co_await shard.check_reachability(caller, request.inode_id));
   if (cursor.phase_index < kPhases.size()) reply.next_cursor = std::move(cursor);

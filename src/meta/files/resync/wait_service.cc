@@ -5,6 +5,7 @@
 
 #include "base/simulation_hooks.h"
 #include "layout/health.h"
+#include "layout/unsaved_bytes.h"
 #include "meta/change_log/change_logger.h"
 #include "meta/files/repair/blob_checker.h"
 #include "meta/files/repair/drain_check.h"
@@ -20,19 +21,6 @@ constexpr size_t kChunkPageSize = RIDGE_STEP_SIZE(512);
 constexpr int kMaxExposedStepCount = 16;
 // Tells a later call that the wait has begun. No real barrier has this timestamp.
 constexpr uint64_t kPendingBarrier = 1;
-
-// True if a stop of a server, or with `is_repair_only` its removal, could affect the chunk's saved bytes.
-bool blocks_maintenance(const FileLayout& layout, const Chunk& chunk, const ClusterMap& map,
-                        bool is_repair_only) {
-  const auto needs_replacement = [&](const BlobRef& blob) {
-    return blob != kUnsavedBlob &&
-           (!is_blob_available(blob, map) || map.find_target(blob.target_id)->is_draining);
-  };
-  if (has_blob(chunk, needs_replacement)) return true;
-  if (is_repair_only || !has_redundancy(layout)) return false;
-  const RangeList saved_ranges = subtract_ranges({{0, kChunkSize}}, find_lost_ranges(chunk, map));
-  return assess_chunk(layout, chunk, map, saved_ranges).fault_tolerance == 0;
-}
 
 }  // namespace
 
@@ -89,7 +77,7 @@ Task<uint64_t> WaitService::count_merely_unsaved_files(bool is_repair_only) {
       const ChunkTable::Page page =
           state_.chunks.read_chunks(*transaction, *inode, next_index, kEndChunkIndex, kChunkPageSize);
       for (const Chunk& chunk : page.chunks) {
-        if (blocks_maintenance(inode->contents.layout, chunk, state_.shard.get_map(), is_repair_only))
+        if (blocks_maintenance(inode->contents.layout, chunk, state_.shard.get_map(), !is_repair_only))
           co_return inode_ids.size();
       }
       next_index = page.end_index;
