@@ -8,6 +8,7 @@ import time
 import pytest
 from harness import COMMAND_TIMEOUT_S
 from kernel_reads import RING_SIZE, is_io_uring_available
+from known_issues import check_outcome, mark_known_issue
 from lock_support import SCRIPT_PREFIX, take_lock
 from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range, mount_in_foreground,
                            open_descriptor, pause_processes, requires_root, start_python,
@@ -105,6 +106,20 @@ def test_truncation_with_a_dirty_page_follows_a_killed_truncation(cluster):
         assert truncator.wait(COMMAND_TIMEOUT_S) == 0
     assert cluster.read_file("/file")[:2] == b"\0x"
     assert path.stat().st_size == PAGE_SIZE + 7
+
+
+@mark_known_issue("the kernel keeps its dirty pages after a failed truncation, and writes them back")
+def test_killed_truncation_removes_earlier_stores(cluster):
+    path = cluster.mount() / "file"
+    with open_descriptor(path, os.O_RDWR) as descriptor:
+        with kill_during_call(cluster, "meta", path, f"{MAP}; mapping[:]",
+                              f"mapping[{PAGE_SIZE}] = ord('y'); os.ftruncate(descriptor, 0)"):
+            pass
+        os.pwrite(descriptor, b"z", 0)  # It waits for the truncation.
+        os.fsync(descriptor)
+        untruncated_contents = b"z" + b"x" * (PAGE_SIZE - 1) + b"y" + b"x" * (PAGE_SIZE - 1)
+        if (contents := os.pread(descriptor, 2 * PAGE_SIZE, 0)) != untruncated_contents:
+            check_outcome(contents, b"z")
 
 
 USER_ID = 2001
