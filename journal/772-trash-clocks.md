@@ -17,5 +17,4 @@ Limiting how fast the purger follows the wall clock was rejected: it does not pr
 **Age.** The deletion time can stay ahead, so `--since`, the listing and the trimmer use the wall time of the removal, limited by the retention clock.
 That clock alone was rejected: it omits outages and failovers, so `trash purge --since` would select older entries although no clock was wrong.
 
-The order still depends on the clocks if a directory is partitioned between two removals of a name, between a removed directory and its successor on another shard,
-and if the leader of a rename's destination changes between the plan and its preparation.
+The shards of a transaction [exchange that time](bugs/partitioning-reorders-trash.md), because a name can move to another shard.

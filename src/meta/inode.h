@@ -71,6 +71,10 @@ struct Inode {
   // Both are zero before format version 6.
   uint32_t charged_xattr_bytes = 0;     // The part of `xattr_total_size` that quotas count.
   uint64_t trashed_metadata_bytes = 0;  // Its part of TrashShares. Zero unless `is_trashed`.
+  // The removed names that are older than `trashed_links`, and that only their entries record. Both are zero
+  // before format version 6.
+  uint64_t unlisted_name_count = 0;
+  WallTime unlisted_deletion_time;  // No such name has a later one.
 };
 
 // Returns the directory of the first name, or `former_directory_id`. The root is its own parent.

@@ -76,6 +76,31 @@ def test_filling_metadata_disk_purges_the_largest_share_of_the_trash(start_clust
         assert cluster.read_file("/small") == b"results"
 
 
+@requires_loop_devices
+def test_removal_on_a_full_metadata_disk_can_be_restored(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1, meta_count=1, has_trash=True)
+    for name in ("kept", "expiring/file"):
+        cluster.run("mkdir", "-p", f"ridge:/{os.path.dirname(name)}")
+        cluster.write_file(f"/{name}", b"results")
+    cluster.run("policy", "set", "ridge:/expiring", "--trash", "3s")
+    cluster.run_local("kill", "meta-0")
+    disk = cluster.directory / "meta-0"
+    (disk / "reserve").unlink(missing_ok=True)
+    with move_to_disk_image(disk, tmp_path / "image", 400 << 20):
+        cluster.run_local("start", "meta-0")
+        space = os.statvfs(disk)
+        with open(disk / "filler", "wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, (space.f_bavail - space.f_blocks // 16) * space.f_frsize)
+        wait_until(lambda: cluster.get_status()["full_meta_nodes"], "the disk is full")
+        cluster.run("rm", "ridge:/kept", "ridge:/expiring/file")
+        wait_until(lambda: not list_trash(cluster, "ridge:/expiring"), "the purger has run")
+        assert cluster.get_status()["full_meta_nodes"]
+        (disk / "filler").unlink()
+        wait_until(lambda: cluster.run("mkdir", "ridge:/new", exit_code=None).returncode == 0, "mkdir works")
+        cluster.run("trash", "restore", "ridge:/kept")
+        assert cluster.read_file("/kept") == b"results"
+
+
 def fill_disk(disk):
     with contextlib.suppress(OSError), open(disk / "filler", "ab", buffering=0) as filler:
         while filler.write(bytes(1024)):

@@ -9,7 +9,6 @@ import pytest
 from acl_support import create_archive_tree, describe_archive_tree
 from file_trees import MIB
 from harness import wait_until
-from known_issues import check_outcome, mark_known_issue
 from test_backup import restore_node
 from test_security import create_user, make_public_directory
 
@@ -333,11 +332,10 @@ def test_final_slash_follows_a_link(shared_cluster, shared_mounts, store_directo
     assert (root / "run/result").read_bytes() == b"result"
 
 
-@mark_known_issue("the trash keeps only the last 1,000 removed names of one file")
 def test_trash_keeps_all_names_of_a_file(shared_cluster, shared_mounts, store_directory):
     root = shared_mounts[0] / store_directory[1:]
     (root / "file").touch()
     for _ in range(1001):
         os.link(root / "file", root / "link")
         (root / "link").unlink()
-    check_outcome(len(list_trash(shared_cluster, root / "link")), 1001)
+    assert len(list_trash(shared_cluster, root / "link")) == 1001

@@ -165,10 +165,9 @@ Status check_change(Namespace& services, RequestContext& context, const Director
   return make_error(ErrorCode::kNotEmpty, "the directory is not empty");
 }
 
-// On a full metadata disk, a removal has to free space.
 bool has_trash_room(Namespace& services, const Inode& inode) {
-  return check_metadata_space(services.shard) &&
-         services.lifetime.get_trash().get_shares().has_room(inode.user_id);
+  return services.lifetime.get_trash().get_shares().has_room(
+      inode.user_id, /*is_disk_full=*/!check_metadata_space(services.shard));
 }
 
 void apply_change(Namespace& services, RequestContext& context, const DirectoryRemoval& removal) {

@@ -256,10 +256,13 @@ Task<Status> Coordinator::prepare_remaining_shards(Attempt& attempt, const Plan&
 
 Task<> Coordinator::prepare_shard(ShardId shard_id, PrepareRequest request, Duration timeout, uint64_t& token,
                                   Status& status) {
+  TrashTable& trash = services_.lifetime.get_trash();
+  request.removal_time = trash.get_shared_removal_time();
   const std::optional<Result<PrepareReply>> reply =
       co_await with_timeout(timeout, services_.shard.get_connection().call_shard(shard_id, request));
   if (reply && *reply) {
     token = (*reply)->token;
+    trash.merge_removal_time((*reply)->removal_time);
   } else if (!status.has_error_code(ErrorCode::kConflict)) {
     // A conflict takes precedence, because the other errors may come from a stale plan.
     status = reply ? reply->error()

@@ -41,10 +41,11 @@ void Participant::insert_prepared(PreparedRecord record, TimePoint first_query_t
 
 Task<Result<PrepareReply>> Participant::handle_prepare(const Identity& identity, PrepareRequest request) {
   const auto prepare = [&](RequestContext& server_context) -> Result<PrepareReply> {
+    TrashTable& trash = services_.lifetime.get_trash();
     if (const auto found = prepared_.find(request.transaction_id); found != prepared_.end()) {
       services_.shard.get_leadership().mark_transaction_as_write();
       recall_leases(services_.shard, found->second.record.changes);
-      return PrepareReply{found->second.record.token};
+      return PrepareReply{found->second.record.token, trash.get_shared_removal_time()};
     }
     RequestContext context{server_context.transaction, request.caller, SessionId{}, server_context.now};
     for (const EntryChange& change : request.changes.entry_changes) {
@@ -63,7 +64,8 @@ Task<Result<PrepareReply>> Participant::handle_prepare(const Identity& identity,
     recall_leases(services_.shard, record.changes);
     context.transaction.put(make_prepared_key(request.transaction_id), std::move(value));
     insert_prepared(std::move(record), get_time() + kQueryInterval);
-    return PrepareReply{token};
+    trash.merge_removal_time(request.removal_time);
+    return PrepareReply{token, trash.get_shared_removal_time()};
   };
   Shard& shard = services_.shard;
   if (const AcknowledgementGate* gate = shard.get_acknowledgement_gate())

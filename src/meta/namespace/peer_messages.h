@@ -112,6 +112,7 @@ struct PrepareReply {
   // Identifies this preparation. A delayed duplicate of the request that arrives after the transaction has
   // finished gets another token, which no decision names, so the changes are never applied twice.
   uint64_t token = 0;
+  WallTime removal_time;  // The participant's TrashTable::get_shared_removal_time().
 };
 
 // Checks the changes, and durably locks what they touch. Fails with kConflict, without waiting, if something
@@ -124,6 +125,7 @@ struct PrepareRequest {
   TransactionId transaction_id;
   Caller caller;
   ShardChanges changes;
+  WallTime removal_time;  // The coordinator's TrashTable::get_shared_removal_time().
 };
 
 // Applies the prepared changes if `committed_token` is theirs, and otherwise discards them. Safe to retry.

@@ -105,6 +105,8 @@ Task<Status> plan_unlinking(Namespace& services, Plan& plan, const Link& link,
                             const InspectEntryReply& inspection) {
   const InodeId inode_id = inspection.entry.inode_id;
   if (!inspection.entry.exists()) co_return {};
+  // The name's shard may lose its leader before it stores the time. The preparation then returns it.
+  if (inspection.trash_retention > 0s) services.lifetime.get_trash().merge_removal_time(inspection.time);
   const TrashOrder trash_order{inspection.trash_retention, plan.caller.credentials.user_id,
                                get_permissions(inspection.directory), inspection.time};
   if (!inspection.entry.is_directory()) {

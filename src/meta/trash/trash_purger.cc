@@ -60,8 +60,8 @@ Task<> TrashPurger::purge_expired_entries() {
       const BackgroundTransaction transaction(shard_.get_leadership());
       table_.save_retention_time(*transaction);
       const bool should_keep_unexpired = check_metadata_space(shard_) || is_trim_effective();
-      const WallTime end_time =
-          should_keep_unexpired ? table_.read_retention_time(*transaction) : WallTime::max();
+      const WallTime now = table_.read_retention_time(*transaction);
+      const WallTime end_time = should_keep_unexpired ? now : WallTime::max();
       const std::vector<TrashRecord> records =
           TrashTable::list_expiring_entries(*transaction, end_time, kExpiryBatchSize, start);
       if (records.size() == kExpiryBatchSize) previous = records.back();
@@ -70,6 +70,10 @@ Task<> TrashPurger::purge_expired_entries() {
       for (const TrashRecord& record : records) inode_ids.push_back(record.id.inode_id);
       PrefetchingTransaction purge(*transaction, std::move(inode_ids));
       for (const TrashRecord& record : records) {
+        // The shares omit the entries from before format version 6.
+        if (get_expiry_time(record) >= now && record.metadata_bytes > 0 &&
+            table_.get_shares().is_total_protected())
+          continue;
         if (record.directory)
           directory_ids.push_back(record.id);
         else

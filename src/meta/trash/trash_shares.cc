@@ -11,6 +11,8 @@ namespace {
 
 // Only a full disk takes a share below this: about 8,000 files without extended attributes.
 constexpr uint64_t kProtectedShareBytes = 4 * kMiB;
+// A full disk keeps this much of a shard's trash: about 2,000 names.
+constexpr uint64_t kProtectedTotalBytes = kMiB;
 
 struct TrashShareRecord {
   uint64_t byte_count = 0;
@@ -30,7 +32,7 @@ bool is_disk_filling(const Shard& shard) {
 TrashShares::TrashShares(Shard& shard) : shard_(shard) {
   scan_prefix(*BackgroundTransaction(shard_.get_leadership()), make_share_prefix(),
               [this](std::string_view key, std::string_view value) {
-                byte_counts_[take_key_component<uint32_t>(key)] =
+                total_bytes_ += byte_counts_[take_key_component<uint32_t>(key)] =
                     decode_record<TrashShareRecord>(value).byte_count;
               });
   shard_.add_flush_hook(std::bind_front(&TrashShares::flush, this));
@@ -40,6 +42,7 @@ uint64_t TrashShares::add_bytes(uint32_t user_id, uint64_t byte_count) {
   if (byte_count == 0 || !is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version))
     return 0;
   byte_counts_[user_id] += byte_count;
+  total_bytes_ += byte_count;
   dirty_user_ids_.insert(user_id);
   return byte_count;
 }
@@ -48,7 +51,9 @@ void TrashShares::remove_bytes(uint32_t user_id, uint64_t byte_count) {
   const auto entry = byte_counts_.find(user_id);
   if (byte_count == 0 || entry == byte_counts_.end()) return;
   ++removal_count_;
-  entry->second -= std::min(entry->second, byte_count);
+  byte_count = std::min(entry->second, byte_count);
+  entry->second -= byte_count;
+  total_bytes_ -= byte_count;
   if (entry->second == 0) byte_counts_.erase(entry);
   dirty_user_ids_.insert(user_id);
 }
@@ -65,10 +70,16 @@ std::optional<uint64_t> TrashShares::find_trim_target() const {
   return std::max(kProtectedShareBytes, largest_bytes / 2);
 }
 
-bool TrashShares::has_room(uint32_t user_id) const {
+bool TrashShares::has_room(uint32_t user_id, bool is_disk_full) const {
+  // Without shares, nothing would bound the growth.
+  if (is_disk_full && !is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version))
+    return false;
   const uint64_t byte_count = get_bytes(user_id);
-  return byte_count <= 2 * kProtectedShareBytes || byte_count <= find_trim_target().value_or(UINT64_MAX);
+  return byte_count <= 2 * kProtectedShareBytes ||
+         (!is_disk_full && byte_count <= find_trim_target().value_or(UINT64_MAX));
 }
+
+bool TrashShares::is_total_protected() const { return total_bytes_ <= kProtectedTotalBytes; }
 
 void TrashShares::flush(Transaction& transaction) {
   for (const uint32_t user_id : std::exchange(dirty_user_ids_, {})) {

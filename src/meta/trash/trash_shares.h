@@ -23,7 +23,9 @@ class TrashShares {
   std::optional<uint64_t> find_trim_target() const;
   uint64_t get_bytes(uint32_t user_id) const;
   // False if the user's removals must skip the trash, because its purge may not keep pace.
-  bool has_room(uint32_t user_id) const;
+  bool has_room(uint32_t user_id, bool is_disk_full) const;
+  // True if all shares together are so small that a full disk keeps them too.
+  bool is_total_protected() const;
 
  private:
   void flush(Transaction& transaction);
@@ -31,6 +33,7 @@ class TrashShares {
   Shard& shard_;
   absl::btree_map<uint32_t, uint64_t> byte_counts_;  // Has no zeros.
   absl::btree_set<uint32_t> dirty_user_ids_;
+  uint64_t total_bytes_ = 0;
   uint64_t removal_count_ = 0;
 };
 

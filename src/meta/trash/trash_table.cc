@@ -63,6 +63,16 @@ TrashEntryId get_entry_id(const Inode& inode, const TrashedLink& trashed) {
   return {trashed.link, trashed.deletion_time, inode.id};
 }
 
+bool has_removed_names(const Inode& inode) {
+  return !inode.trashed_links.empty() || inode.unlisted_name_count > 0;
+}
+
+// Returns a time that is not before that of any removed name of `inode`.
+WallTime get_last_deletion_time(const Inode& inode) {
+  return inode.trashed_links.empty() ? inode.unlisted_deletion_time
+                                     : inode.trashed_links.back().deletion_time;
+}
+
 // Returns the approximate size of the parts that a user can enlarge.
 uint64_t estimate_variable_bytes(const Inode& inode) {
   const size_t acl_entry_count =
@@ -143,7 +153,7 @@ TrashTable::TrashTable(Shard& shard, FileStore& files, InodeLifetime& lifetime)
     for (const auto& [pool_id, byte_count] : totals->charges) stored_bytes_[pool_id] = byte_count;
     stored_retention_time_ = totals->retention_time;
     retention_clock_.resume_from(stored_retention_time_);
-    last_removal_time_ = totals->last_removal_time;
+    shared_removal_time_ = last_removal_time_ = totals->last_removal_time;
   }
   shard_.add_flush_hook(std::bind_front(&TrashTable::flush, this));
 }
@@ -204,10 +214,16 @@ void TrashTable::save_retention_time(Transaction& transaction) {
 
 WallTime TrashTable::assign_removal_time(bool has_retention) {
   if (!has_stored_clocks()) return {};
-  // The log entry that removes the name, or prepares that, also stores the time.
-  is_dirty_ |= has_retention;
   last_removal_time_ = std::max(get_runtime().get_wall_time(), last_removal_time_ + Duration(1));
+  // The log entry that removes the name, or prepares that, also stores the time.
+  if (has_retention) merge_removal_time(last_removal_time_);
   return last_removal_time_;
+}
+
+void TrashTable::merge_removal_time(WallTime time) {
+  if (time <= shared_removal_time_) return;
+  shared_removal_time_ = last_removal_time_ = std::max(last_removal_time_, time);
+  is_dirty_ = true;
 }
 
 void TrashTable::mark_enabled(Transaction& transaction) {
@@ -249,12 +265,11 @@ void TrashTable::add_entry(RequestContext& context, Inode& inode, const Link& li
     record.directory = inode;
     inode.xattr_list_size = 0;  // The record now owns the attributes.
   } else {
-    if (inode.trashed_links.size() >= kMaxLinkCount) erase_entries(context.transaction, inode, 1);
+    if (inode.trashed_links.size() >= kMaxLinkCount) unlist_oldest_name(context.transaction, inode);
     // The entries of an inode have distinct keys, whatever the clock does.
-    if (!inode.trashed_links.empty()) {
+    if (has_removed_names(inode))
       record.id.deletion_time =
-          std::max(record.id.deletion_time, inode.trashed_links.back().deletion_time + Duration(1));
-    }
+          std::max(record.id.deletion_time, get_last_deletion_time(inode) + Duration(1));
     inode.trashed_links.push_back({link, record.id.deletion_time});
   }
   if (has_stored_clocks()) {
@@ -265,7 +280,18 @@ void TrashTable::add_entry(RequestContext& context, Inode& inode, const Link& li
   put_record(context.transaction, record);
 }
 
-void TrashTable::erase_entries(Transaction& transaction, Inode& inode, size_t count) {
+void TrashTable::unlist_oldest_name(Transaction& transaction, Inode& inode) {
+  std::optional<TrashRecord> record =
+      find_entry(transaction, get_entry_id(inode, inode.trashed_links.front()));
+  if (!record || !has_stored_clocks()) return erase_listed_entries(transaction, inode, 1);
+  record->is_unlisted = true;
+  transaction.put(make_record_key(record->id), encode(*record));
+  ++inode.unlisted_name_count;
+  inode.unlisted_deletion_time = record->id.deletion_time;
+  inode.trashed_links.erase(inode.trashed_links.begin());
+}
+
+void TrashTable::erase_listed_entries(Transaction& transaction, Inode& inode, size_t count) {
   for (; count > 0; --count) {
     const TrashEntryId id = get_entry_id(inode, inode.trashed_links.front());
     erase_entry(transaction, find_entry(transaction, id).value_or(TrashRecord{id}), inode);
@@ -275,6 +301,8 @@ void TrashTable::erase_entries(Transaction& transaction, Inode& inode, size_t co
 void TrashTable::erase_entry(Transaction& transaction, const TrashRecord& record, Inode& inode) {
   release_inode(transaction, inode);
   erase_record(transaction, record);
+  if (record.is_unlisted && inode.unlisted_name_count > 0) --inode.unlisted_name_count;
+  if (inode.unlisted_name_count == 0) inode.unlisted_deletion_time = {};
   std::erase_if(inode.trashed_links,
                 [&](const TrashedLink& trashed) { return get_entry_id(inode, trashed) == record.id; });
 }
@@ -289,16 +317,16 @@ void TrashTable::replace_with_alias(Transaction& transaction, TrashRecord record
 }
 
 bool TrashTable::retain_inode(Transaction& transaction, Inode& inode) {
-  if (inode.trashed_links.empty()) return false;
+  if (!has_removed_names(inode)) return false;
   std::vector<TrashCharge> charges = compute_charges(inode.contents.layout);
   // Such a file would displace all others, and then be purged itself.
   if (std::ranges::any_of(charges, [this](const TrashCharge& charge) {
         return charge.stored_bytes > get_trash_limit(shard_.get_map(), charge.pool_id);
       })) {
-    erase_entries(transaction, inode, inode.trashed_links.size());
+    erase_listed_entries(transaction, inode, inode.trashed_links.size());
     return false;
   }
-  const WallTime deletion_time = inode.trashed_links.back().deletion_time;
+  const WallTime deletion_time = get_last_deletion_time(inode);
   for (const auto& [pool_id, byte_count] : charges) {
     transaction.put(make_age_key(pool_id, deletion_time, inode.id),
                     encode(TrashedFile{deletion_time, inode.id, byte_count}));
@@ -314,7 +342,7 @@ bool TrashTable::retain_inode(Transaction& transaction, Inode& inode) {
 void TrashTable::release_inode(Transaction& transaction, Inode& inode) {
   if (!inode.is_trashed) return;
   for (const TrashCharge& charge : std::exchange(inode.trash_charges, {})) {
-    transaction.erase(make_age_key(charge.pool_id, inode.trashed_links.back().deletion_time, inode.id));
+    transaction.erase(make_age_key(charge.pool_id, get_last_deletion_time(inode), inode.id));
     remove_charge(charge);
   }
   shares_.remove_bytes(inode.user_id, std::exchange(inode.trashed_metadata_bytes, 0));
@@ -364,7 +392,8 @@ void TrashTable::purge_file(Transaction& transaction, PoolId pool_id, const Tras
     return remove_charge({pool_id, indexed_file->stored_bytes});
   }
   RIDGE_RECORD_BRANCH("trash purged for space");
-  erase_entries(transaction, *inode, inode->trashed_links.size());
+  release_inode(transaction, *inode);
+  erase_listed_entries(transaction, *inode, inode->trashed_links.size());
   lifetime_.erase_inode(transaction, *inode);
 }
 
@@ -460,13 +489,13 @@ std::vector<std::string> TrashTable::check_inode(Transaction& transaction, const
                                      quote_name(trashed.link.name), inode.id));
   }
   if (!inode.is_trashed) return violations;
-  if (!inode.links.empty() || inode.trashed_links.empty()) {
+  if (!inode.links.empty() || !has_removed_names(inode)) {
     violations.push_back(fmt::format("inode {} is in the trash with {} names and {} removed names", inode.id,
                                      inode.links.size(), inode.trashed_links.size()));
     return violations;
   }
   for (const TrashCharge& charge : inode.trash_charges) {
-    if (!transaction.get(make_age_key(charge.pool_id, inode.trashed_links.back().deletion_time, inode.id)))
+    if (!transaction.get(make_age_key(charge.pool_id, get_last_deletion_time(inode), inode.id)))
       violations.push_back(fmt::format("the trash of pool {} lacks inode {}", charge.pool_id, inode.id));
   }
   return violations;
@@ -484,8 +513,9 @@ std::vector<std::string> TrashTable::check_entry(Transaction& transaction, std::
   if (record.directory) return violations;
   const Result<Inode> inode = shard_.get_inodes().load(transaction, id.inode_id);
   const auto is_entry = [&](const TrashedLink& trashed) { return get_entry_id(*inode, trashed) == id; };
-  if (!inode || std::ranges::none_of(inode->trashed_links, is_entry))
-    add_violation("is recorded only by the trash");
+  const bool is_recorded = record.is_unlisted ? !inode || id.deletion_time <= inode->unlisted_deletion_time
+                                              : inode && std::ranges::any_of(inode->trashed_links, is_entry);
+  if (!is_recorded) add_violation("is recorded only by the trash");
   return violations;
 }
 

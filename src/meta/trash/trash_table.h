@@ -26,6 +26,9 @@ struct TrashRecord {
   // The entry's part of TrashShares, without that of a file's inode. Both are zero before format version 6.
   uint64_t metadata_bytes = 0;
   uint32_t owner_id = 0;
+  // It counts in Inode::unlisted_name_count. If the file is purged for space, it stays hidden until it
+  // expires.
+  bool is_unlisted = false;
 };
 
 // Both are by the shard's RetentionClock. The second returns when the entry is due for a purge.
@@ -65,6 +68,11 @@ class TrashTable {
   // For TrashOrder::time of a name on this shard. It is later than the earlier results, also those of earlier
   // leaders if `has_retention`. Zero before format version 6.
   WallTime assign_removal_time(bool has_retention);
+  // The shards of a transaction exchange this time, because a name's later versions may be removed on another
+  // shard. It is zero until the trash has been on, and before format version 6.
+  WallTime get_shared_removal_time() const { return shared_removal_time_; }
+  // Dates all later removals after `time`. The next log entry stores that.
+  void merge_removal_time(WallTime time);
 
   // `inode` has lost the name `link`, or is a directory that is being erased.
   void add_entry(RequestContext& context, Inode& inode, const Link& link, const TrashOrder& order);
@@ -110,7 +118,8 @@ class TrashTable {
   void put_record(Transaction& transaction, const TrashRecord& record);
   void erase_record(Transaction& transaction, const TrashRecord& record);
   void add_to_share(TrashRecord& record, uint32_t owner_id);
-  void erase_entries(Transaction& transaction, Inode& inode, size_t count);
+  void unlist_oldest_name(Transaction& transaction, Inode& inode);
+  void erase_listed_entries(Transaction& transaction, Inode& inode, size_t count);
   void remove_charge(const TrashCharge& charge);
   void flush(Transaction& transaction);
   bool has_stored_clocks() const;
@@ -124,6 +133,7 @@ class TrashTable {
   RetentionClock retention_clock_;
   WallTime stored_retention_time_;
   WallTime last_removal_time_;
+  WallTime shared_removal_time_;  // The last value of `last_removal_time_` that had to be stored.
   bool is_dirty_ = false;
   Condition entry_added_;
 };

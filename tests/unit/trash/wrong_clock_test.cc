@@ -163,8 +163,24 @@ SIMULATION_TEST_F(WrongClock, RestoreTakesTheNewestVersionFromDirectoriesOnDiffe
   EXPECT_EQ(contents.data.to_string(), "ccc");
 }
 
-// A known issue. CMakeLists.txt runs it, and expects its failure.
-SIMULATION_TEST_F(WrongClock, DISABLED_VersionsStayInOrderAcrossAPartitioning) {
+SIMULATION_TEST_F(WrongClock, SuccessorOfADirectoryDatesItsRemovalsLater) {
+  CO_ASSERT_OK(co_await start());
+  NamespaceClient& names = client->get_namespace();
+  WallTime last_deletion_time;
+  for (int index = 0; index < 12; ++index) {
+    CO_ASSERT_ASSIGN(const InodeReply reply,
+                     co_await names.make_directory({}, kRootInode, "directory", 0755));
+    co_await create_and_remove_file("a", reply.attributes.inode_id);
+    CO_ASSERT_ASSIGN(const std::vector<TrashListing> entries,
+                     co_await list_entries(reply.attributes.inode_id));
+    EXPECT_GT(entries.at(0).id.deletion_time, last_deletion_time);
+    last_deletion_time = entries.at(0).id.deletion_time;
+    jump_wall_clocks(-10s);
+    CO_ASSERT_OK(co_await names.remove_directory({}, kRootInode, "directory"));
+  }
+}
+
+SIMULATION_TEST_F(WrongClock, VersionsStayInOrderAcrossAPartitioning) {
   constexpr int kNameCount = 8;
   CO_ASSERT_OK(co_await start());
   jump_wall_clocks(1000h);
