@@ -1,0 +1,66 @@
+"""What quotas and the trash charge for removed files and directories."""
+
+import os
+from pathlib import Path
+
+from harness import Cluster
+from known_issues import check_outcome, mark_known_issue
+from mount_support import kill_mount, mount_in_foreground
+
+LIMIT_BYTES = 1 << 20
+
+
+def create_sparse_file(path: Path, size: int) -> None:
+    path.write_bytes(b"data")
+    os.truncate(path, size)
+
+
+def get_used_bytes(cluster: Cluster) -> int:
+    return int(cluster.run_json("quota", "get", "ridge:/")[0]["used_bytes"])
+
+
+@mark_known_issue("the creation of a directory checks only the file count of its quotas")
+def test_restored_directory_needs_room_for_its_attributes(start_cluster) -> None:
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    root = cluster.mount()
+    cluster.run("quota", "set", root, "--bytes", LIMIT_BYTES)
+    directory = root / "directory"
+    directory.mkdir()
+    os.setxattr(directory, "user.large", bytes(60_000))
+    charged_bytes = get_used_bytes(cluster)
+    directory.rmdir()
+    create_sparse_file(root / "filler", LIMIT_BYTES - charged_bytes + 1)
+    result = cluster.run("trash", "restore", directory, exit_code=None)
+    check_outcome(b"quota exceeded" in result.stderr, True)
+    os.truncate(root / "filler", LIMIT_BYTES - charged_bytes)
+    cluster.run("trash", "restore", directory)
+    assert os.getxattr(directory, "user.large") == bytes(60_000)
+    assert get_used_bytes(cluster) == LIMIT_BYTES
+
+
+@mark_known_issue("a new leader takes every file for open until all sessions have reported")
+def test_removal_after_a_failover_frees_the_quota_beside_a_dead_mount(
+        start_cluster, mount_point: Path) -> None:
+    cluster = start_cluster(storage_count=2)
+    cluster.run("quota", "set", "ridge:/", "--bytes", LIMIT_BYTES)
+    cluster.write_file("/removed", bytes(LIMIT_BYTES))
+    process = mount_in_foreground(cluster, mount_point)
+    (mount_point / "unrelated").touch()
+    kill_mount(process)
+    cluster.run_local("kill", "meta-0")
+    cluster.run_local("start", "meta-0")
+    cluster.run("rm", "ridge:/removed")
+    check_outcome(get_used_bytes(cluster), 0)
+
+
+@mark_known_issue("the trash charges a nosync mirror with its holes")
+def test_trash_keeps_a_sparse_file_with_a_nosync_mirror(start_cluster, tmp_path: Path) -> None:
+    cluster = start_cluster("--capacity", "256M", storage_count=2, has_trash=True)
+    source = tmp_path / "sparse"
+    create_sparse_file(source, 1 << 30)
+    # A mount would keep the file open after its removal, which delays the charge.
+    cluster.run("cp", source, "ridge:/sparse")
+    cluster.run("resync", "wait")
+    cluster.run("mirror", "set", "--mirror-id", 2, "--flags", "nosync", "ridge:/sparse")
+    cluster.run("rm", "ridge:/sparse")
+    check_outcome(len(cluster.run_json("trash", "list", "ridge:/sparse")), 1)
