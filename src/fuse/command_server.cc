@@ -128,6 +128,8 @@ Task<> CommandServer::serve_channel(std::string socket_name, UniqueDescriptor so
   auto stream = make_local_stream(std::move(**connection), &closed);
   if (!stream) co_return;
   RpcServer server(std::make_unique<SingleStreamListener>(std::move(*stream)), secret, {}, kChannelLimits);
+  // The servers see only the version of the mount, but the command decodes their replies.
+  server.require_format_version(connection_.get_map()->format_version);
   // Its destruction cancels the calls of a command that was killed.
   RpcService service(server, kNodeRoute);
   service.add_handler<ForwardCallRequest>(

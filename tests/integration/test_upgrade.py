@@ -6,6 +6,7 @@ import re
 import shlex
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 from file_trees import make_bytes
@@ -157,3 +158,22 @@ def test_finalize_after_a_restore_knows_the_programs_of_running_servers(start_cl
                "storage-1 has reported its version")
     result = run_program(NEXT_RIDGE, cluster, "upgrade", "finalize", "--disconnect-clients", exit_code=1)
     assert b"storage-0" in result.stderr
+
+
+def test_mount_refuses_an_older_command_without_a_key(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    cluster.run_local("down")
+    run_program(NEXT_RIDGE, cluster, "local", "up", cluster.directory)
+    mount_point = tmp_path / "mount"
+    mount_point.mkdir()
+    config_path = Path(shutil.copy(cluster.config_path, tmp_path))
+    run_ridge("mount", "--config", config_path, mount_point, program=NEXT_RIDGE)
+    try:
+        config_path.unlink()
+        run_ridge("mkdir", mount_point / "before")
+        run_program(NEXT_RIDGE, cluster, "upgrade", "finalize", "--disconnect-clients")
+        wait_until(lambda: b"upgrade the program" in run_ridge("ls", mount_point, exit_code=None).stderr,
+                   "the mount refuses the older program", timeout_s=60)
+        assert run_ridge("ls", mount_point, program=NEXT_RIDGE).stdout == b"before\n"
+    finally:
+        subprocess.run(["fusermount3", "-u", "-z", mount_point], check=True)
