@@ -161,12 +161,12 @@ Result<ExitCode> run_restore(const GlobalOptions& global, const BackupArguments&
   RIDGE_TRY(format_meta_node(options, plan.format, plan.load_groups));
   RIDGE_TRY(print_summary(global, arguments.restore.backup_path, plan.summary));
   if (global.is_json) return ExitCode::kSuccess;
-  RIDGE_TRY(
-      print_text("\nRestore the same file on each other initial metadata node, and start them all.\n"
-                 "Every file then has the contents, mode and owner that it had at creation_time.\n"
-                 "'ridge backup diff FILE' names those that had changed since: correct their permissions\n"
-                 "before users connect. 'ridge repair wait' followed by 'ridge lost list' names those\n"
-                 "whose old contents no longer exist.\n"));
+  RIDGE_TRY(print_text(
+      "\nRestore the same file on each other initial metadata node, and start them all.\n"
+      "Every file then has its contents of creation_time, and keeps later restrictions of access.\n"
+      "'ridge backup diff FILE' names those that had changed since: check their permissions\n"
+      "before users connect. 'ridge repair wait' followed by 'ridge lost list' names those\n"
+      "whose old contents no longer exist.\n"));
   return ExitCode::kSuccess;
 }
 
