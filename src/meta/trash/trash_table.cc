@@ -85,7 +85,11 @@ std::vector<TrashCharge> compute_charges(const FileLayout& layout) {
   std::vector<TrashCharge> charges;
   const uint64_t data_bytes = get_allocated_bytes(layout);
   if (data_bytes == 0) return charges;
-  for (const Mirror& mirror : layout.mirrors) {
+  const uint64_t chunk_count = layout.chunk_counts.total;
+  for (Mirror mirror : layout.mirrors) {
+    // The size of a nosync mirror includes its holes. It differs from the file only in its stale chunks.
+    const uint64_t stale_chunk_count = chunk_count - std::min(chunk_count, mirror.current_chunk_count);
+    mirror.size = std::min(mirror.size, data_bytes + stale_chunk_count * kChunkSize);
     const PoolId pool_id = get_mirror_pool(layout, mirror);
     auto charge = std::ranges::find(charges, pool_id, &TrashCharge::pool_id);
     if (charge == charges.end()) charge = charges.insert(charge, {pool_id});

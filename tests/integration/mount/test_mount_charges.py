@@ -1,11 +1,13 @@
 """What quotas and the trash charge for removed files and directories."""
 
+import contextlib
 import os
 from pathlib import Path
 
+import pytest
 from harness import Cluster
 from known_issues import check_outcome, mark_known_issue
-from mount_support import kill_mount, mount_in_foreground
+from mount_support import kill_mount, mount_in_foreground, open_descriptor
 
 LIMIT_BYTES = 1 << 20
 
@@ -53,8 +55,9 @@ def test_removal_after_a_failover_frees_the_quota_beside_a_dead_mount(
     check_outcome(get_used_bytes(cluster), 0)
 
 
-@mark_known_issue("the trash charges a nosync mirror with its holes")
-def test_trash_keeps_a_sparse_file_with_a_nosync_mirror(start_cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_mirror_current", [True, False])
+def test_trash_keeps_a_sparse_file_with_a_nosync_mirror(
+        start_cluster, tmp_path: Path, is_mirror_current: bool) -> None:
     cluster = start_cluster("--capacity", "256M", storage_count=2, has_trash=True)
     source = tmp_path / "sparse"
     create_sparse_file(source, 1 << 30)
@@ -62,5 +65,33 @@ def test_trash_keeps_a_sparse_file_with_a_nosync_mirror(start_cluster, tmp_path:
     cluster.run("cp", source, "ridge:/sparse")
     cluster.run("resync", "wait")
     cluster.run("mirror", "set", "--mirror-id", 2, "--flags", "nosync", "ridge:/sparse")
+    if not is_mirror_current:
+        cluster.write_file("/sparse", b"new")
     cluster.run("rm", "ridge:/sparse")
-    check_outcome(len(cluster.run_json("trash", "list", "ridge:/sparse")), 1)
+    cluster.run("trash", "restore", "ridge:/sparse")
+    assert cluster.get_layout("/sparse")["size"] == (1 << 30 if is_mirror_current else 3)
+
+
+@mark_known_issue("a directory move checks only the usage below the directory")
+def test_moved_directory_needs_room_for_its_attributes(start_cluster) -> None:
+    cluster = start_cluster(storage_count=2)
+    root = cluster.mount()
+    for name in ("tree", "directory"):
+        (root / name).mkdir()
+    cluster.run("quota", "set", root / "tree", "--bytes", 10_000)
+    os.setxattr(root / "directory", "user.large", bytes(60_000))
+    with pytest.raises(OSError, match="quota exceeded"):
+        (root / "directory").rename(root / "tree" / "directory")
+
+
+@mark_known_issue("the open of a removed file does not restore its charge", is_deterministic=False)
+def test_reopened_removed_file_counts_towards_a_quota(start_cluster) -> None:
+    cluster = start_cluster(storage_count=2)
+    path = cluster.mount() / "file"
+    cluster.run("quota", "set", "ridge:/", "--bytes", LIMIT_BYTES)
+    path.write_bytes(bytes(LIMIT_BYTES))
+    with open_descriptor(path, os.O_PATH) as descriptor:
+        path.unlink()
+        # On a slow host the file is deleted first.
+        with contextlib.suppress(OSError), open(f"/proc/self/fd/{descriptor}", "rb"):
+            check_outcome(get_used_bytes(cluster), LIMIT_BYTES)
