@@ -39,3 +39,6 @@ Two attempts did not shorten the writers' waits, and were dropped. A wait withou
 | Unchanged | 25 s | 40 s |
 | Background rebalancing from 32 targets at a time instead of 4 | 25 s | 41 s |
 | A timeout of 50 s instead of 30 s for resync writes | 25 s | 37 s |
+
+A longer wait would not help that test. With 8 s for each disk operation, its log shows that all 23 concurrent moves time out after 30 s, and that the target is then marked as down
+because one operation has been pending for 62 s. A fix must first make moves succeed, probably with one move at a time for a slow destination. That was not tried.

@@ -18,4 +18,6 @@ Found by the cluster simulation on d50e0331, in 2 of 50,000 seeds. The two seeds
   was free. Resync had used up the reserves of three targets, so the file stayed unplaceable.
 - **Fix.** The map has the free part of each reserve. An optional merge is planned only if enough domains have space for its units.
 - **Test.** `FullCluster.FoldThatDoesNotFitLeavesItsFileProtected`.
-- **Remains.** Until the map shows that a target is full, an `fsync` of a file with immediate sync can report the failure of such a fold. Its data is saved and protected.
+- **Requested resyncs.** Until the map showed that a target was full, `mirror resync` reported the failure of such a fold. So could the `fsync` of a file with immediate sync
+  after a mirror command, which sends the same request. That request now ignores a lack of space for a chunk that has all of its redundancy.
+  The test is `FullCluster.FoldThatDoesNotFitFailsNoRequestedResync`.

@@ -261,6 +261,20 @@ SIMULATION_TEST_F(FullCluster, FoldThatDoesNotFitLeavesItsFileProtected) {
   for (const TestFile& file : files) EXPECT_TRUE((co_await describe_layout(file)).is_protected) << file.name;
 }
 
+// The write makes a fold due, and the map does not show yet that it has no space. An immediate sync sends the
+// same request after a mirror command.
+SIMULATION_TEST_F(FullCluster, FoldThatDoesNotFitFailsNoRequestedResync) {
+  co_await start_small_cluster(2);
+  co_await set_paused(true);
+  TestFile file = co_await put_file("file", 2 * kMiB, {2, {}, SyncMode::kImmediate});
+  co_await write_range(file, 0, kMiB);
+  for (const std::string& name : cluster->get_storage_names())
+    cluster->get_host(name).get_disk().set_conditions({.capacity_bytes = kCapacity / 2});
+  EXPECT_OK(co_await admin->resync_mirrors(file.id));
+  EXPECT_EQ(co_await get_states(file), "in-sync in-sync");
+  co_await expect_contents(file);
+}
+
 SIMULATION_TEST_F(FullCluster, DISABLED_WritersWaitForRebalancingToAVerySlowDisk) {
   co_await start_small_cluster(3);
   const size_t file_count = co_await fill_cluster(kTwoMirrors);

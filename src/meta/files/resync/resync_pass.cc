@@ -3,6 +3,8 @@
 #include <array>
 
 #include "base/simulation_hooks.h"
+#include "layout/copy_plan.h"
+#include "layout/overlap.h"
 #include "meta/files/chunk_checks.h"
 #include "meta/files/file_edit.h"
 
@@ -14,6 +16,17 @@ constexpr size_t kCandidatePageSize = RIDGE_STEP_SIZE(64);
 constexpr size_t kMaxPassConcurrency = 256;
 // Readers and commits pay for each layer, and folding a chunk without gaps loses nothing to later writes.
 constexpr size_t kMaxDeferredLayerCount = 64;
+
+// A worker reports kBusy while space may be about to return.
+bool is_lack_of_space(const Error& error) {
+  return error.code == ErrorCode::kNoSpace || error.code == ErrorCode::kBusy;
+}
+
+bool has_all_redundancy(const ChunkSnapshot& snapshot, const ClusterMap& map) {
+  const auto& [layout, chunk, is_candidate] = snapshot;
+  return !chunk.flags.needs_repair && !is_chunk_stale(layout, chunk) &&
+         !violates_placement_rule(layout, chunk, map);
+}
 
 }  // namespace
 
@@ -97,6 +110,10 @@ Task<> PassRunner::run_chunk(InodeId inode_id, ChunkSnapshot snapshot, const Pas
   ChunkAssignment task{inode_id, index, options.scope, options.is_pausable};
   ChunkOutcome outcome = co_await resyncer_.resync_chunk(std::move(task), std::move(snapshot));
   result.is_file_dequeued = outcome.is_file_dequeued;
+  if (outcome.failure && options.is_merge_optional && is_lack_of_space(outcome.failure->error)) {
+    const std::optional<ChunkSnapshot> current = resyncer_.read_snapshot(inode_id, index);
+    if (current && has_all_redundancy(*current, state_.shard.get_map())) co_return;
+  }
   if (outcome.failure && (!result.failure || outcome.failure->section < result.failure->section)) {
     result.failure = std::move(outcome.failure);
     result.failed_index = index;

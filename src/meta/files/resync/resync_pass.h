@@ -20,6 +20,8 @@ struct PassOptions {
   ChunkIndex first_index = 0;
   TimePoint deadline = TimePoint::max();  // No chunk is started after it.
   Generation lost_base_generation = 0;    // As in ResyncFileRequest.
+  // A lack of space is no failure for a chunk that has all of its redundancy, and only awaits a merge.
+  bool is_merge_optional = false;
 };
 
 struct PassResult {

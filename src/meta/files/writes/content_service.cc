@@ -428,6 +428,7 @@ Task<Result<ResyncFileReply>> ContentService::resync_file(const Identity& identi
                       .first_index = request.first_chunk_index,
                       .deadline = get_time() + kResyncRequestTime,
                       .lost_base_generation = request.lost_base_generation};
+  options.is_merge_optional = options.scope.only_mirror_ids.empty();
   std::optional<AuditRecord> audit_record;  // Set if the request overwrites a mirror with nosync.
   const auto check_request = [&](RequestContext& context) -> Result<EmptyReply> {
     RIDGE_ASSIGN(const Inode inode, load_accessible_file(context, request.inode_id, kWriteAccess));
