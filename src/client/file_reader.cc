@@ -95,6 +95,7 @@ Task<Result<FileReader::Snapshot>> FileReader::fetch_snapshot(ByteRange range, u
                            .should_lease = leases.is_enabled()};
   RIDGE_CO_ASSIGN(GetLayoutReply reply, co_await leases.call_read(get_shard_id(inode_id), request, stamp));
   context_.caller.record_orphan(reply.attributes);
+  max_generation_ = std::max(max_generation_, reply.attributes.data_generation);
   if (reply.lease) {
     leases.insert_attributes(stamp, *reply.lease, reply.attributes,
                              reply.layout ? reply.layout->layout_version : layout_version);

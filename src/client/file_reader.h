@@ -20,6 +20,8 @@ class FileReader {
   FileReader(ClientContext& context, Credentials credentials, InodeReply reply);
 
   InodeId get_inode_id() const { return initial_attributes_.inode_id; }
+  // Returns that of the newest layout. No finished read has returned bytes of a later one.
+  Generation get_generation() const { return max_generation_; }
   // The attributes are those of the last layout that was used.
   Task<Result<FileContents>> read(ByteRange range);
   // Returns all of `range` if a lease confirms the layout and the cache has the bytes.
@@ -47,6 +49,7 @@ class FileReader {
   ClientContext& context_;
   const Credentials credentials_;
   const Attributes initial_attributes_;
+  Generation max_generation_ = initial_attributes_.data_generation;
   std::shared_ptr<LayoutView> cached_view_;
   Semaphore prefetch_layout_mutex_{1};
   ReadAhead read_ahead_;

@@ -89,7 +89,7 @@ Task<> FileWriter::wait_for_buffer_space(uint32_t user_id) {
 Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source) {
   for (uint64_t position = 0; position < data.size();) {
     if (!is_leased(source)) co_await wait_for_buffer_space(caller.credentials.user_id);
-    if (!is_from_mapping(source)) RIDGE_CO_TRY(report_failure(caller));
+    if (!is_from_mapping(source)) RIDGE_CO_TRY(return_failure(caller));
     const uint64_t length = std::min(data.size() - position, kChunkSize - (offset + position) % kChunkSize);
     const auto add_bytes = [&] {
       buffer_write(caller, offset + position, data.slice(position, length), source);
@@ -126,7 +126,7 @@ Task<Status> FileWriter::append(const Caller& caller, ByteChain data, WriteSourc
   // The earlier parts may be what exhausts the budget.
   if (!is_leased(source) && !is_append_incomplete())
     co_await wait_for_buffer_space(caller.credentials.user_id);
-  RIDGE_CO_TRY(report_failure(caller));
+  RIDGE_CO_TRY(return_failure(caller));
   record_writer(caller.credentials.user_id);
   if (!is_append_incomplete()) {
     select_lease(source);
@@ -194,6 +194,7 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
   for (const uint32_t user_id : caller.user_ids) record_writer(user_id);
   if (is_from_mapping(source)) {
     change.write_back_caller_id = caller.id;
+    change.store_generation = std::max(attributes_.data_generation, read_generation_);
     for (const uint32_t user_id : mapping_user_ids_) record_writer(user_id);
   }
   if (caller.credentials.user_id != 0) change.credentials = caller.credentials;
@@ -384,10 +385,8 @@ Task<Status> FileWriter::wait_for_invalidation() {
 Task<Status> FileWriter::sync(const Caller& caller, bool is_reported, SyncCall call) {
   co_await flush();
   const Status invalidation = co_await wait_for_invalidation();
-  if (caller.initial_failure_count != failure_count_)
-    co_return is_reported ? report_failure(caller) : last_failure_;
-  if (call.kind == SyncKind::kSync && unreported_.later_caller_ids.erase(caller.id) > 0)
-    co_return last_failure_;
+  RIDGE_CO_TRY(is_reported ? return_failure(caller) : check_failure(caller));
+  RIDGE_CO_TRY(check_failure_notice(caller, is_reported, call.kind));
   RIDGE_CO_TRY(invalidation);
   co_return co_await confirm_commits(caller, call);
 }

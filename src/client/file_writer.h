@@ -34,6 +34,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
     uint64_t id = 0;
     uint64_t initial_failure_count = 0;  // `failure_count_` when the handle was opened.
     LockFences::UserIds user_ids;        // Those of add_caller_user().
+    bool is_of_mount = false;            // See OpenFile::mark_as_mount_handle().
   };
 
   // What a read must put on top of the committed contents.
@@ -63,8 +64,12 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void accept_discarded_stores(const Caller& caller);
   // True if bytes of `caller` were discarded, and none of its calls has returned the error yet.
   bool has_unreported_failure(const Caller& caller) const;
-  // Returns the last failed save since the caller was added.
+  // Returns the last failed save since the caller was added. That of a mount must have lost bytes.
+  Status check_failure(const Caller& caller) const;
+  // The same, and the failure counts as reported. It also consumes the caller's `release_notice_ids_`.
   Status report_failure(const Caller& caller);
+  // The caller has received the error of a SyncKind::kSync, so the next one fails only for its own bytes.
+  void record_sync_error(const Caller& caller);
   // Returns an error if `range` has discarded bytes, and `caller` can have no other notice of that.
   Status check_unsaved_range(const Caller& caller, ByteRange range) const;
   // Queues the change that flags the file, if `caller` has an unreported failure.
@@ -137,6 +142,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<Status> wait_for_concurrent_commit(const Attributes& attributes);
   const Attributes& get_committed_attributes() const { return attributes_; }
   Generation get_written_generation() const { return written_generation_; }
+  // A read has returned bytes of `generation`.
+  void record_read(Generation generation) { read_generation_ = std::max(read_generation_, generation); }
   const std::shared_ptr<const FileLayout>& get_layout() const { return layout_; }
 
  private:
@@ -158,7 +165,9 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
     Credentials credentials;
     std::optional<Generation> generation;  // See FlagFailedSaveRequest.
-    RangeList ranges;                      // The discarded bytes, without appends.
+    Generation store_generation = 0;       // No discarded store went into a page of a later one.
+    bool has_discarded_calls = false;      // Not only stores were discarded.
+    RangeList ranges;                      // The discarded bytes. Appends have their assumed offsets.
     absl::btree_set<uint64_t> writer_ids;  // Each of these callers must report it.
     // One of these callers must report it. Empty unless it discarded stores.
     absl::btree_set<uint64_t> store_reporter_ids;
@@ -229,6 +238,10 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   // Failed saves, in file_writer_failure.cc.
   Task<> discard_buffers(Error error);
+  // check_failure() for a call that returns the result to the application.
+  Status return_failure(const Caller& caller);
+  // Returns the failed save that a sync of `caller` must return, although it may have lost no bytes.
+  Status check_failure_notice(const Caller& caller, bool is_reported, SyncKind kind);
   // Returns the last failure, unless buffered writes replace all of `ranges`, which lie in `range`.
   Status check_ranges_are_replaced(RangeList ranges, ByteRange range) const;
   void record_discarded_change(const Change& change);
@@ -268,6 +281,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   const Generation initial_generation_ = attributes_.data_generation;
   Generation written_generation_ = 0;       // Of this writer's last commit.
+  Generation read_generation_ = 0;          // The highest of record_read().
   Generation synchronized_generation_ = 0;  // Known to be on all mirrors.
   uint64_t recall_count_ = 0;               // Of the changes whose reply had `is_invalidation_pending`.
   uint64_t finished_recall_count_ = 0;
@@ -291,6 +305,11 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   absl::btree_set<uint64_t> uninformed_caller_ids_;
   uint64_t failure_count_ = 0;
   Error last_failure_;
+  absl::btree_set<uint64_t> failed_caller_ids_;  // Their bytes were discarded, so all later calls fail.
+  // The callers that existed at a failure, until their next SyncKind::kSync, as on a local file system.
+  absl::btree_set<uint64_t> sync_notice_ids_;
+  // The same until their next unlock, or until the writers have reported the failure. It also fails a close.
+  absl::btree_set<uint64_t> release_notice_ids_;
   UnreportedFailure unreported_;
 
   uint64_t lease_incarnation_ = 0;

@@ -34,6 +34,7 @@ struct FileWriter::Change {
   ExtentBuffer buffer;
   absl::InlinedVector<uint64_t, 1> caller_ids;  // Of the callers that wrote to `buffer`.
   uint64_t write_back_caller_id = 0;            // Of the last write with WriteSource::kMapping.
+  Generation store_generation = 0;              // The newest that was known at that write.
   std::optional<uint64_t> checked_byte_count;   // Its size at the last write-back check.
   std::optional<WriteBudget::Account> account;
   // These three are values of `last_write_time_`.

@@ -43,6 +43,7 @@ FileWriter::Caller FileWriter::add_caller(Credentials credentials, bool is_read_
 void FileWriter::remove_caller(const Caller& caller) {
   unsynced_ranges_.erase(caller.id);
   unreported_.later_caller_ids.erase(caller.id);
+  for (auto* ids : {&failed_caller_ids_, &sync_notice_ids_, &release_notice_ids_}) ids->erase(caller.id);
   caller_ids_.erase(caller.id);
   read_write_caller_ids_.erase(caller.id);
   if (read_write_caller_ids_.empty()) {
@@ -66,14 +67,47 @@ bool FileWriter::has_unreported_failure(const Caller& caller) const {
   return unreported_.writer_ids.contains(caller.id) || unreported_.store_reporter_ids.contains(caller.id);
 }
 
+Status FileWriter::check_failure(const Caller& caller) const {
+  if (caller.initial_failure_count == failure_count_ ||
+      (caller.is_of_mount && !failed_caller_ids_.contains(caller.id)))
+    return {};
+  return last_failure_;
+}
+
+Status FileWriter::return_failure(const Caller& caller) {
+  const Status status = check_failure(caller);
+  return status || caller.is_of_mount ? status : report_failure(caller);
+}
+
+Status FileWriter::check_failure_notice(const Caller& caller, bool is_reported, SyncKind kind) {
+  if (kind == SyncKind::kSync) {
+    if (!sync_notice_ids_.contains(caller.id) && !unreported_.later_caller_ids.contains(caller.id)) return {};
+    if (is_reported) record_sync_error(caller);
+    return last_failure_;
+  }
+  // The save that a write begins answers only for that caller's bytes.
+  const bool is_release = kind == SyncKind::kClose || !is_reported;
+  return is_release && release_notice_ids_.contains(caller.id) ? Status(last_failure_) : Status();
+}
+
+void FileWriter::record_sync_error(const Caller& caller) {
+  for (auto* ids : {&sync_notice_ids_, &release_notice_ids_, &unreported_.later_caller_ids})
+    ids->erase(caller.id);
+}
+
 Status FileWriter::report_failure(const Caller& caller) {
-  if (caller.initial_failure_count == failure_count_) return {};
+  if (check_failure(caller))
+    return release_notice_ids_.erase(caller.id) > 0 ? Status(last_failure_) : Status();
+  if (!has_unreported_failure(caller)) return last_failure_;
   unreported_.writer_ids.erase(caller.id);
   if (unreported_.store_reporter_ids.contains(caller.id)) {
     unreported_.store_reporter_ids.clear();
     unreported_.store_flag = FailedSave::kNone;
   }
-  if (!unreported_.is_pending()) unreported_ = {};
+  if (!unreported_.is_pending()) {
+    unreported_ = {};
+    release_notice_ids_.clear();
+  }
   return last_failure_;
 }
 
@@ -127,14 +161,22 @@ Task<Result<ChangeContentsReply>> FileWriter::run_hole_punch(Operation operation
 }
 
 void FileWriter::record_discarded_change(const Change& change) {
-  const RangeList ranges = change.chunk_index ? change.get_file_ranges() : RangeList();
+  const RangeList ranges = change.get_file_ranges();
   unreported_.ranges = unite_ranges(unreported_.ranges, ranges);
   for (const uint64_t caller_id : change.caller_ids) {
     unreported_.credentials = change.credentials;
     if (caller_id != kMappingCallerId) {
       unreported_.writer_ids.insert(caller_id);
+      unreported_.has_discarded_calls = true;
+      if (caller_ids_.contains(caller_id)) failed_caller_ids_.insert(caller_id);
       continue;
     }
+    failed_caller_ids_.insert(read_write_caller_ids_.begin(), read_write_caller_ids_.end());
+    if (caller_ids_.contains(change.write_back_caller_id))
+      failed_caller_ids_.insert(change.write_back_caller_id);
+    // This writer's finished changes preceded the stores.
+    unreported_.store_generation =
+        std::max({unreported_.store_generation, change.store_generation, written_generation_});
     // The refused stores of an earlier lock owner must not block the reads of what a later one has saved.
     const bool has_later_owner =
         last_failure_.code == ErrorCode::kIo &&
@@ -166,6 +208,10 @@ Task<> FileWriter::discard_buffers(Error error) {
   has_any_writer_failed = true;
   last_failure_ = add_context(std::move(error), "buffered writes were not saved");
   unreported_.queued_flag = FailedSave::kNone;
+  for (const uint64_t caller_id : caller_ids_ | std::views::keys) {
+    sync_notice_ids_.insert(caller_id);
+    release_notice_ids_.insert(caller_id);
+  }
   for (const auto& change : queue_) record_discarded_change(*change);
   for (const auto& [index, change] : open_chunks_) record_discarded_change(*change);
   if (open_append_) record_discarded_change(*open_append_);
@@ -181,7 +227,7 @@ Task<> FileWriter::discard_buffers(Error error) {
     change->precedes_discarded_bytes = true;
     flag_sequence = std::max(flag_sequence, change->sequence);
     ++flag_index;
-    unreported_.generation.reset();
+    unreported_.generation = unreported_.store_generation = UINT64_MAX;
   }
   open_chunks_.clear();
   open_append_.reset();
@@ -239,15 +285,25 @@ void FileWriter::flag_removed_callers() {
 
 void FileWriter::queue_flag(FailedSave failed_save) {
   if (failed_save <= unreported_.queued_flag) return;
-  unreported_.queued_flag = failed_save;
+  const FailedSave earlier_flag = std::exchange(unreported_.queued_flag, failed_save);
   const Error error = add_context(last_failure_, fmt::format("inode {}", inode_id_));
   spdlog::error("{}; no write, sync or unlock has reported this, so the file is flagged", error.message);
   if (!context_.unreported_failure) context_.unreported_failure = error;
-  FlagFailedSaveRequest request{make_header(unreported_.credentials), inode_id_, failed_save,
+  FlagFailedSaveRequest request{make_header(unreported_.credentials), inode_id_, FailedSave::kWrites,
                                 unreported_.generation};
+  // Another client's replacement drops the pages, so it follows each store into a page of earlier contents.
+  // A call can follow a replacement that this client does not know of.
+  if (!request.generation && !unreported_.has_discarded_calls)
+    request.generation = unreported_.store_generation;
   request.has_lost_lock =
       !unreported_.has_unfenced_stores &&
       is_feature_enabled(Feature::kFormatVersion6, context_.connection->get_map()->format_version);
+  if (earlier_flag == FailedSave::kNone &&
+      (failed_save == FailedSave::kWrites || request.generation != unreported_.store_generation))
+    enqueue_operation(std::bind_front(&FileWriter::send_flag, this, request));
+  if (failed_save == FailedSave::kWrites) return;
+  request.failed_save = failed_save;
+  request.generation = unreported_.store_generation;
   enqueue_operation(std::bind_front(&FileWriter::send_flag, this, std::move(request)));
 }
 

@@ -116,6 +116,7 @@ Attributes OpenFile::get_cached_attributes() const {
 
 Task<Result<ByteChain>> OpenFile::read(uint64_t offset, uint64_t size) {
   Result<ByteChain> data = co_await read_without_limit(offset, size);
+  handle_->writer->record_read(handle_->reader.get_generation());
   co_await handle_->context.connection->get_rate_limiter().admit_own_call(1, data ? data->size() : 0);
   co_return data;
 }
@@ -286,6 +287,12 @@ Status OpenFile::check_discarded_stores(ByteRange range) const {
 void OpenFile::accept_discarded_stores() { handle_->writer->accept_discarded_stores(handle_->caller); }
 
 void OpenFile::stop_reporting() { handle_->writer->remove_caller(handle_->caller); }
+
+Status OpenFile::check_failure() const { return handle_->writer->check_failure(handle_->caller); }
+
+void OpenFile::record_sync_error() { handle_->writer->record_sync_error(handle_->caller); }
+
+void OpenFile::mark_as_mount_handle() { handle_->caller.is_of_mount = true; }
 
 Status OpenFile::report_failure() { return handle_->writer->report_failure(handle_->caller); }
 

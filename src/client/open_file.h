@@ -119,8 +119,16 @@ class OpenFile {
   Task<Status> sync(SyncCall call = {});
   // The same for a result that may not reach the application: a failed save still needs a report or a flag.
   Task<Status> sync_without_report(SyncCall call = {SyncKind::kImplicit});
-  // Returns the last failed save since the open, which then counts as reported.
+  // Returns the failed save that fails all later writes of this handle.
+  Status check_failure() const;
+  // Returns the failed save that sync_without_report() has returned, which then counts as reported.
   Status report_failure();
+  // Call it once the application gets the error of a sync_without_report() with SyncKind::kSync.
+  void record_sync_error();
+  // The handles of a mount belong to unrelated programs, whose calls may not get their results. So a failed
+  // save of other handles' bytes fails only the next sync, and the errors of write(), append() and sync()
+  // count as reported only after report_failure().
+  void mark_as_mount_handle();
   // Waits until the buffered writes are committed or discarded.
   Task<> flush();
   // The same, and flags the file if bytes of this handle were discarded and no call has returned the error.

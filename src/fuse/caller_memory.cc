@@ -299,12 +299,82 @@ Task<AppendFlag> find_append_flag(SystemCall call, DirectTransfer transfer, Byte
   co_return co_await threads.run(inspect_operations);
 }
 
+template <typename Value>
+Task<Value> return_after_execve(pid_t thread_id, Value value) {
+  co_await wait_for_execve(thread_id);
+  co_return value;
+}
+
+// Returns the result of `inspection`, or cancels it and returns `execve_result` if the thread is in
+// execve(2). That call can wait for the inspected transfer, with a lock that the inspection needs.
+template <typename Value>
+Task<Value> inspect_until_execve(pid_t thread_id, Task<Value> inspection, Value execve_result) {
+  std::optional<Value> result;
+  Event finished;
+  TaskGroup tasks;
+  tasks.spawn(store_result(std::move(inspection), result, &finished));
+  if (!result)
+    tasks.spawn(store_result(return_after_execve(thread_id, std::move(execve_result)), result, &finished));
+  co_await finished.wait();
+  co_return std::move(*result);
+}
+
+// Returns the descriptor that `call` writes to, if it waits for its write requests.
+std::optional<uint32_t> find_written_descriptor(const SystemCall& call) {
+  constexpr auto kWriteCalls =
+      std::to_array<int64_t>({SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2, SYS_sendfile});
+  if (std::ranges::count(kWriteCalls, call.number) > 0) return call.arguments[0];
+  if (call.number == SYS_splice || call.number == SYS_copy_file_range) return call.arguments[2];
+  return std::nullopt;
+}
+
 }  // namespace
 
 Task<WriteCall> ProcInspector::inspect_write_call(DirectTransfer transfer, Bytes data,
                                                   bool is_at_possible_size) {
+  return inspect_until_execve(transfer.thread_id,
+                              read_write_call(transfer, std::move(data), is_at_possible_size),
+                              WriteCall{AppendFlag::kNone});
+}
+
+Task<bool> ProcInspector::is_asynchronous_write(DirectTransfer transfer) {
+  return inspect_until_execve(transfer.thread_id, has_left_write_call(transfer), true);
+}
+
+Task<std::optional<size_t>> ProcInspector::count_descriptors(DirectTransfer transfer) {
+  const auto count = [this, transfer]() -> std::optional<size_t> {
+    const std::optional<std::vector<InodeId>> inode_ids = list_open_files(transfer.thread_id);
+    if (!inode_ids) return std::nullopt;
+    return std::ranges::count(*inode_ids, transfer.inode_id);
+  };
+  return inspect_until_execve(transfer.thread_id, memory_threads_.run(count), std::optional<size_t>());
+}
+
+Task<Status> ProcInspector::fill_mapped_buffer(DirectTransfer transfer, ByteChain data,
+                                               std::vector<InodeId> inode_ids) {
+  return inspect_until_execve(transfer.thread_id,
+                              store_into_mappings(transfer, std::move(data), std::move(inode_ids)), Status());
+}
+
+Task<SystemCall> ProcInspector::read_transfer_call(pid_t thread_id) {
+  return read_system_call(thread_id, transfer_call_reader_, kMaxCallerCpuTime);
+}
+
+Task<bool> ProcInspector::has_left_write_call(DirectTransfer transfer) {
+  const SystemCall call = co_await read_transfer_call(transfer.thread_id);
+  if (call.number == kNoSystemCall) co_return call.is_running;
+  const std::optional<uint32_t> descriptor = find_written_descriptor(call);
+  if (!descriptor) co_return true;
+  const auto has_other_file = [transfer, descriptor] {
+    return read_descriptor_info(transfer.thread_id, *descriptor).inode_id != transfer.inode_id;
+  };
+  co_return co_await memory_threads_.run(has_other_file);
+}
+
+Task<WriteCall> ProcInspector::read_write_call(DirectTransfer transfer, Bytes data,
+                                               bool is_at_possible_size) {
   constexpr auto kVectoredCalls = std::to_array<int64_t>({SYS_writev, SYS_pwritev, SYS_pwritev2});
-  const SystemCall call = co_await read_system_call(transfer.thread_id, kMaxCallerCpuTime);
+  const SystemCall call = co_await read_transfer_call(transfer.thread_id);
   WriteCall result{
       co_await find_append_flag(call, transfer, std::move(data), is_at_possible_size, memory_threads_)};
   const TransferArguments arguments{0, call.arguments[1], call.arguments[2], true};
@@ -318,11 +388,11 @@ Task<WriteCall> ProcInspector::inspect_write_call(DirectTransfer transfer, Bytes
   co_return result;
 }
 
-Task<Status> ProcInspector::fill_mapped_buffer(DirectTransfer transfer, ByteChain data,
-                                               std::vector<InodeId> inode_ids) {
+Task<Status> ProcInspector::store_into_mappings(DirectTransfer transfer, ByteChain data,
+                                                std::vector<InodeId> inode_ids) {
   constexpr auto kReadCalls =
       std::to_array<int64_t>({SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2});
-  const SystemCall call = co_await read_system_call(transfer.thread_id, kMaxCallerCpuTime);
+  const SystemCall call = co_await read_transfer_call(transfer.thread_id);
   if (std::ranges::count(kReadCalls, call.number) == 0) co_return {};
   auto list_mappings = std::bind_front(list_shared_mappings, transfer.thread_id, std::move(inode_ids));
   const RangeList mappings = co_await memory_threads_.run(std::move(list_mappings));

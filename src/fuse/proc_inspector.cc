@@ -63,6 +63,15 @@ std::vector<uint32_t> ProcInspector::read_supplementary_groups(pid_t thread_id) 
   return {};
 }
 
+ThreadKind ProcInspector::read_thread_kind(pid_t thread_id) {
+  const std::string status = read_thread_status(thread_id).str();
+  // A thread of the kernel has no id in a container.
+  if (status.empty())
+    return thread_id == 0 || has_thread_ended(thread_id) ? ThreadKind::kWithoutMemory : ThreadKind::kUser;
+  if (status.starts_with("Name:\tiou-")) return ThreadKind::kIoUringWorker;
+  return status.find("\nVmSize:") == std::string::npos ? ThreadKind::kWithoutMemory : ThreadKind::kUser;
+}
+
 PendingSignals ProcInspector::read_pending_signals(pid_t thread_id) {
   std::istringstream status = read_thread_status(thread_id);
   uint64_t pending_mask = 0;

@@ -5,6 +5,7 @@
 
 #include "fuse/caller_reader.h"
 #include "fuse/mount_table.h"
+#include "fuse/system_call.h"
 #include "runtime/real/thread_pool.h"
 #include "vfs/caller_inspector.h"
 
@@ -45,6 +46,8 @@ class ProcInspector final : public CallerInspector {
 
   // caller_memory.cc
   Task<WriteCall> inspect_write_call(DirectTransfer transfer, Bytes data, bool is_at_possible_size) override;
+  Task<bool> is_asynchronous_write(DirectTransfer transfer) override;
+  Task<std::optional<size_t>> count_descriptors(DirectTransfer transfer) override;
   Task<Status> fill_mapped_buffer(DirectTransfer transfer, ByteChain data,
                                   std::vector<InodeId> inode_ids) override;
 
@@ -53,6 +56,7 @@ class ProcInspector final : public CallerInspector {
   bool lacks_set_id_capability(pid_t thread_id) override;
 
   std::vector<uint32_t> read_supplementary_groups(pid_t thread_id) override;
+  ThreadKind read_thread_kind(pid_t thread_id) override;
   PendingSignals read_pending_signals(pid_t thread_id) override;
   bool has_descriptor_table(pid_t thread_id) override;
   std::optional<std::vector<InodeId>> list_open_files(pid_t thread_id) override;
@@ -60,11 +64,18 @@ class ProcInspector final : public CallerInspector {
   bool has_thread_ended(pid_t thread_id) override;
 
  private:
+  // These wait for a lock that an execve(2) of the thread holds. It may be waiting for the transfer.
+  Task<SystemCall> read_transfer_call(pid_t thread_id);
+  Task<WriteCall> read_write_call(DirectTransfer transfer, Bytes data, bool is_at_possible_size);
+  Task<bool> has_left_write_call(DirectTransfer transfer);
+  Task<Status> store_into_mappings(DirectTransfer transfer, ByteChain data, std::vector<InodeId> inode_ids);
+
   ThreadPool& memory_threads_;
   // Reading an environment waits for a lock that the process can hold during a request to this mount. Such
   // reads must not occupy all threads of `caller_reader_`.
   Semaphore environment_reads_{4};
   CallerReader caller_reader_;
+  CallerReader transfer_call_reader_;  // A page fault cannot block its threads.
   dev_t device_id_ = 0;
   std::optional<MountPointTable> mount_table_;
   std::function<void()> flush_replies_ = [] {};

@@ -32,6 +32,7 @@ constexpr Duration kMaxPreemptionTime = 1s;
 constexpr Duration kCallReturnTimeout = 10s;
 constexpr Duration kCallReturnCpuTime = 20ms;
 constexpr Duration kCallReturnPollInterval = 1ms;
+constexpr Duration kExecvePollInterval = 100ms;
 constexpr int kIdlePollCount = 2;
 constexpr int kImmediatePollCount = 8;
 constexpr int kCpuTimePollCount = 16;
@@ -95,34 +96,27 @@ bool read_system_call_file(pid_t thread_id, std::span<char> text) {
   return true;
 }
 
-}  // namespace
-
-std::optional<int> find_open_flags(const SystemCall& call) {
-  if (call.number == SYS_openat) return static_cast<int>(call.arguments[2]);
-#ifdef SYS_open
-  if (call.number == SYS_open) return static_cast<int>(call.arguments[1]);
-  if (call.number == SYS_creat) return O_WRONLY | O_CREAT | O_TRUNC;
-#endif
-  return std::nullopt;
-}
-
-uint64_t hash_registers(const SystemCall& call) {
-  return absl::HashOf(call.number, call.arguments, call.stack_pointer, call.program_counter);
-}
-
-dev_t read_device_id(const std::string& path) {
-  struct statx status{};
-  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);
-  return makedev(status.stx_dev_major, status.stx_dev_minor);
+// The same for a thread of a CallerReader. Returns no string on failure.
+CallerReader::Strings read_system_call_line(pid_t thread_id) {
+  std::string line;
+  if (!std::getline(std::ifstream(fmt::format("/proc/{}/syscall", thread_id)), line)) return {};
+  return {std::move(line)};
 }
 
 // The format is that of proc_pid_syscall(5).
-Task<SystemCall> read_system_call(pid_t thread_id, Duration max_cpu_time) {
+Task<SystemCall> poll_system_call(pid_t thread_id, CallerReader* reader, Duration max_cpu_time) {
   SystemCall call;
   std::optional<uint64_t> start_cpu_time_ns;
   for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
     std::array<char, 256> text{};
-    if (!read_system_call_file(thread_id, std::span(text).first(text.size() - 1))) break;
+    if (reader != nullptr) {
+      const CallerReader::Strings lines =
+          co_await reader->run_read(thread_id, std::bind_front(read_system_call_line, thread_id));
+      if (lines.empty()) break;
+      lines.front().copy(text.data(), text.size() - 1);
+    } else if (!read_system_call_file(thread_id, std::span(text).first(text.size() - 1))) {
+      break;
+    }
     if (!std::string_view(text.data()).starts_with("running")) {
       char* next_field = nullptr;
       call.number = std::strtoll(text.data(), &next_field, 10);
@@ -147,6 +141,43 @@ Task<SystemCall> read_system_call(pid_t thread_id, Duration max_cpu_time) {
     co_await sleep_for(kRunningPollInterval);
   }
   co_return call;
+}
+
+}  // namespace
+
+std::optional<int> find_open_flags(const SystemCall& call) {
+  if (call.number == SYS_openat) return static_cast<int>(call.arguments[2]);
+#ifdef SYS_open
+  if (call.number == SYS_open) return static_cast<int>(call.arguments[1]);
+  if (call.number == SYS_creat) return O_WRONLY | O_CREAT | O_TRUNC;
+#endif
+  return std::nullopt;
+}
+
+uint64_t hash_registers(const SystemCall& call) {
+  return absl::HashOf(call.number, call.arguments, call.stack_pointer, call.program_counter);
+}
+
+dev_t read_device_id(const std::string& path) {
+  struct statx status{};
+  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status);
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+Task<SystemCall> read_system_call(pid_t thread_id) {
+  return poll_system_call(thread_id, nullptr, Duration::max());
+}
+
+Task<SystemCall> read_system_call(pid_t thread_id, CallerReader& reader, Duration max_cpu_time) {
+  return poll_system_call(thread_id, &reader, max_cpu_time);
+}
+
+Task<> wait_for_execve(pid_t thread_id) {
+  while (true) {
+    co_await sleep_for(kExecvePollInterval);
+    if (read_status(thread_id).find("\nVmExe:\t       0 kB\nVmLib:\t       0 kB") != std::string::npos)
+      co_return;
+  }
 }
 
 // The format is that of proc_pid_fdinfo(5). Unlike a stat(2) of the descriptor, it asks no file system.

@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "fuse/caller_reader.h"
 #include "protocol/namespace_types.h"
 #include "runtime/runtime.h"
 
@@ -27,8 +28,13 @@ struct SystemCall {
   bool is_running = false;  // It has used `max_cpu_time`, so it waits for no reply.
 };
 // A worker of io_uring has the number of io_uring_enter(2), and no arguments.
-// The result is kNoSystemCall if the thread uses `max_cpu_time` without sleeping.
-Task<SystemCall> read_system_call(pid_t thread_id, Duration max_cpu_time = Duration::max());
+Task<SystemCall> read_system_call(pid_t thread_id);
+// The same for a thread that may not be waiting. The read then waits for a lock of execve(2), so a thread of
+// `reader` makes it. The result is kNoSystemCall if the thread uses `max_cpu_time` without sleeping.
+Task<SystemCall> read_system_call(pid_t thread_id, CallerReader& reader, Duration max_cpu_time);
+// Returns once execve(2) has replaced the thread's memory, and has not yet loaded the program. In between it
+// holds that lock while it closes descriptors and, before Linux 7.3, waits for the transfers of libaio.
+Task<> wait_for_execve(pid_t thread_id);
 
 uint64_t hash_registers(const SystemCall& call);
 // Returns nullopt unless `call` is open(2), openat(2) or creat(2).

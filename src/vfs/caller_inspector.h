@@ -93,6 +93,12 @@ struct WriteCall {
   uint64_t split_size = 0;
 };
 
+enum class ThreadKind : uint8_t {
+  kUser,  // Also if it is unknown.
+  kIoUringWorker,
+  kWithoutMemory,  // A thread of the kernel, or one that exits or has ended.
+};
+
 struct PendingSignals {
   bool is_fatal = false;
   bool is_terminating = false;  // Also during the exit, when the added SIGKILL is no longer pending.
@@ -134,6 +140,10 @@ class CallerInspector {
   // append.
   virtual Task<WriteCall> inspect_write_call(DirectTransfer transfer, Bytes data,
                                              bool is_at_possible_size) = 0;
+  // True if the thread is known not to wait for the write in a system call on a descriptor of its file.
+  virtual Task<bool> is_asynchronous_write(DirectTransfer transfer) = 0;
+  // Returns the number of the thread's descriptors of its file. The thread may have left the call.
+  virtual Task<std::optional<size_t>> count_descriptors(DirectTransfer transfer) = 0;
   // Stores `data` into those parts of the read's buffer that are in a shared mapping of one of `inode_ids`.
   //
   // The kernel copies the reply into pages that it pinned before the request. If it has invalidated them
@@ -147,6 +157,7 @@ class CallerInspector {
   virtual LinuxCapabilities read_linux_capabilities(pid_t thread_id) = 0;
   // Without CAP_FSETID, even root's writes clear the set-id bits.
   virtual bool lacks_set_id_capability(pid_t thread_id) = 0;
+  virtual ThreadKind read_thread_kind(pid_t thread_id) = 0;
   virtual PendingSignals read_pending_signals(pid_t thread_id) = 0;
   // False if the thread closes its descriptors because it exits.
   virtual bool has_descriptor_table(pid_t thread_id) = 0;

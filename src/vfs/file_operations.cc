@@ -107,6 +107,34 @@ Task<Status> report_save(Request& request, const FileHandle& handle, Task<Status
   co_return status;
 }
 
+// Call it if the reply to a write or copy is about to have `error`.
+Task<> report_write_error(Request& request, FileHandle& handle, DirectTransfer transfer, Error error) {
+  if (!handle.file.check_failure().has_error_code(error.code)) co_return;
+  const bool is_asynchronous =
+      co_await request.get_inspector().is_asynchronous_write(transfer) ||
+      request.get_inspector().read_thread_kind(transfer.thread_id) != ThreadKind::kUser;
+  if (request.is_abandoned()) co_return;
+  if (is_asynchronous) {
+    handle.has_unconfirmed_report = true;
+  } else {
+    std::ignore = handle.file.report_failure();
+  }
+}
+
+// Decides FileHandle::flush_outlook. A descriptor of the file may belong to any of its handles.
+Task<> check_for_descriptor(MountContext& context, FileHandle& handle, DirectTransfer transfer) {
+  // A FLUSH during the inspection makes the next write repeat it.
+  const bool is_opened_by_io_uring =
+      std::exchange(handle.flush_outlook, FlushOutlook::kExpected) == FlushOutlook::kOpenedByIoUring;
+  if (!is_opened_by_io_uring &&
+      (!co_await context.inspector.is_asynchronous_write(transfer) ||
+       context.inspector.read_thread_kind(transfer.thread_id) == ThreadKind::kWithoutMemory))
+    co_return;
+  const std::optional<size_t> descriptor_count = co_await context.inspector.count_descriptors(transfer);
+  if (descriptor_count.value_or(0) < context.page_cache.count_handles(transfer.inode_id))
+    handle.flush_outlook = FlushOutlook::kNotExpected;
+}
+
 // A drop of the pages waits for this request, so it must not wait for one.
 Task<Status> handle_write_back(Request& request, uint64_t handle_id, uint64_t offset, Bytes data) {
   const auto handle = get_handle(request, handle_id);
@@ -151,6 +179,7 @@ Task<Status> buffer_bytes(const Request& request, FileHandle& handle, WriteKind 
 // here.
 std::optional<SyncKind> choose_save(const FileHandle& handle, bool is_synchronous, uint64_t byte_count) {
   if (is_synchronous) return SyncKind::kSync;
+  if (handle.flush_outlook == FlushOutlook::kNotExpected) return SyncKind::kImplicit;
   return handle.file.is_save_likely_to_fail(byte_count) ? std::optional(SyncKind::kImplicit) : std::nullopt;
 }
 
@@ -305,6 +334,9 @@ Task<Status> handle_write(Request& request, FileInfo info, uint64_t offset, Byte
   inspection.spawn(request.begin_file_change(transfer.inode_id));
   const Semaphore::Permit permit = co_await handle->write_mutex.acquire();
   const bool had_failed_write = std::exchange(handle->has_failed_write, true);
+  if (handle->flush_outlook == FlushOutlook::kUnchecked ||
+      handle->flush_outlook == FlushOutlook::kOpenedByIoUring)
+    co_await check_for_descriptor(request.get_context(), *handle, transfer);
   co_await inspection.join();
   Status status = co_await prepare_change(request, handle->file);
   const size_t size = data.size();
@@ -326,6 +358,7 @@ Task<Status> handle_write(Request& request, FileInfo info, uint64_t offset, Byte
       std::move(restore_sizes).Cancel();
       request.get_context().page_cache.record_failed_overwrite(transfer.inode_id, offset + size);
     }
+    co_await report_write_error(request, *handle, transfer, status.error());
     co_return status;
   }
   handle->has_failed_write = had_failed_write;
@@ -339,8 +372,8 @@ bool has_partial_page(ByteRange range, uint64_t file_size) {
 }
 
 // Without this operation the kernel would copy from its page cache, which may hold old bytes.
-Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_offset,
-                         uint64_t destination_id, uint64_t destination_offset, size_t size) {
+Task<Status> copy_range(Request& request, uint64_t source_id, uint64_t source_offset, uint64_t destination_id,
+                        uint64_t destination_offset, size_t size) {
   const auto source_handle = get_handle(request, source_id);
   const auto destination_handle = get_handle(request, destination_id);
   request.get_context().page_cache.get_forced_sizes().record_locked_request(
@@ -393,6 +426,17 @@ Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_o
   co_return {};
 }
 
+Task<Status> handle_copy(Request& request, uint64_t source_id, uint64_t source_offset,
+                         uint64_t destination_id, uint64_t destination_offset, size_t size) {
+  const auto handle = get_handle(request, destination_id);
+  const Status status =
+      co_await copy_range(request, source_id, source_offset, destination_id, destination_offset, size);
+  if (!status)
+    co_await report_write_error(request, *handle, {request.get_thread_id(), handle->leased_inode_id},
+                                status.error());
+  co_return status;
+}
+
 Task<> save_in_batch(const Request& request, FileHandle& handle) {
   co_await std::exchange(handle.save_batcher, nullptr)->wait_for_batch(request.get_thread_id());
   co_await handle.file.flush();
@@ -409,7 +453,13 @@ Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
   if (status) co_return {};
   // The handler can be cancelled until the caller gets the error.
   co_await request.get_context().page_cache.wait_for_discarded_pages(handle->leased_inode_id);
-  std::ignore = handle->file.report_failure();
+  handle->file.record_sync_error();
+  // libaio and io_uring run it on a worker.
+  if (request.get_inspector().read_thread_kind(request.get_thread_id()) == ThreadKind::kUser) {
+    std::ignore = handle->file.report_failure();
+  } else {
+    handle->has_unconfirmed_report = true;
+  }
   handle->file.accept_discarded_stores();
   co_return status;
 }
@@ -438,6 +488,11 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
   const SyncCall sync_call{SyncKind::kClose};
   const auto handle = get_handle(request, handle_id);
   record_handle_use(request.get_context(), *handle, handle_id);
+  if (handle->flush_outlook == FlushOutlook::kExpected) handle->flush_outlook = FlushOutlook::kUnchecked;
+  // The exit of a killed submitter sends the first FLUSH after that reply.
+  if (std::exchange(handle->has_unconfirmed_report, false) &&
+      request.get_inspector().has_descriptor_table(request.get_thread_id()))
+    std::ignore = handle->file.report_failure();
   request.get_context().page_cache.get_forced_sizes().record_thread_request(handle->leased_inode_id,
                                                                             request.get_thread_id());
   co_return co_await close_descriptor(request, *handle, handle_id, owner_id,

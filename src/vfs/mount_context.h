@@ -68,6 +68,14 @@ struct IncompleteAppend {
   ByteRange range;  // In the kernel's offsets.
 };
 
+// Whether a FLUSH will follow a handle's writes. Linux sends none for a direct descriptor of io_uring.
+enum class FlushOutlook : uint8_t {
+  kExpected,
+  kOpenedByIoUring,
+  kUnchecked,  // The last descriptor may be closed, or io_uring may have opened the file without a worker.
+  kNotExpected,
+};
+
 struct FileHandle {
   OpenFile file;
   // O_SYNC or O_DSYNC. A copy request, unlike a write, does not carry the flags.
@@ -77,6 +85,9 @@ struct FileHandle {
   uint32_t opening_user_id = 0;
   InodeId leased_inode_id{};      // That of `file`.
   bool has_failed_write = false;  // True if a write has failed, and no truncation has followed.
+  // The reply to an asynchronous request had a failed save. Its process may not have lived to get it.
+  bool has_unconfirmed_report = false;
+  FlushOutlook flush_outlook = FlushOutlook::kExpected;
   IncompleteAppend incomplete_append;
   Semaphore write_mutex{1};  // The kernel sends all requests of one asynchronous write at once.
   // Set while the file is new and small, and has had no fsync or close.
@@ -166,6 +177,8 @@ struct MountContext {
   LookupPrefetcher prefetcher{client.get_namespace(), std::bind_front(&Client::prefetch_file, &client)};
   // When each thread last read the start of a file.
   BoundedCache<pid_t, TimePoint> file_read_times;
+  // Until when each thread is assumed to be no worker of io_uring. Its id can be reused.
+  BoundedCache<pid_t, TimePoint> user_thread_expiry_times;
   LockTable locks{client.get_namespace()};
   std::function<Task<Status>(ShardId)> update_inherited_locks;  // LockInheritance::update_holders().
   // The handlers that are still running although their callers have stopped waiting, by node.

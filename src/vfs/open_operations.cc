@@ -9,6 +9,7 @@ namespace {
 
 // The kernel's __FMODE_EXEC, in the flags of an open by execve(2).
 constexpr int kExecuteFlag = 0x20;
+constexpr Duration kThreadKindCacheTime = 1s;
 
 PendingCreates::Caller identify_caller(const Request& request) {
   return {request.get_thread_id(), request.get_user_id(), request.get_group_id()};
@@ -19,9 +20,23 @@ struct ContentLease {
   bool has_changed = false;  // Another client has changed the file since the open, without a recall.
 };
 
+// io_uring opens a file on a worker, or else with O_NONBLOCK.
+FlushOutlook predict_flush(MountContext& context, pid_t thread_id, int open_flags) {
+  if ((open_flags & O_ACCMODE) == O_RDONLY) return FlushOutlook::kExpected;
+  if (TimePoint& expiry_time = context.user_thread_expiry_times.find_or_insert(thread_id);
+      get_time() >= expiry_time) {
+    if (context.inspector.read_thread_kind(thread_id) == ThreadKind::kIoUringWorker)
+      return FlushOutlook::kOpenedByIoUring;
+    expiry_time = get_time() + kThreadKindCacheTime;
+  }
+  return (open_flags & O_NONBLOCK) != 0 ? FlushOutlook::kUnchecked : FlushOutlook::kExpected;
+}
+
 void register_file(const Request& request, OpenFile file, const ContentLease& lease, FileInfo& info) {
   MountContext& context = request.get_context();
   const auto handle = std::make_shared<FileHandle>(std::move(file), (info.flags & O_DSYNC) != 0);
+  handle->file.mark_as_mount_handle();
+  handle->flush_outlook = predict_flush(context, request.get_thread_id(), info.flags);
   handle->leased_inode_id = lease.inode_id;
   handle->opening_thread_id = request.get_thread_id();
   handle->opening_user_id = request.get_user_id();

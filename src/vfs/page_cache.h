@@ -35,6 +35,9 @@ class PageCache final : private ExternalCache {
   bool is_open(InodeId inode_id) const { return inodes_.get_state(inode_id).pages != nullptr; }
   // True if the file has had a writable handle since its first open.
   bool has_writer(InodeId inode_id) const { return is_open(inode_id) && find_file(inode_id)->has_writer; }
+  size_t count_handles(InodeId inode_id) const {
+    return is_open(inode_id) ? find_file(inode_id)->handle_count : 0;
+  }
   bool has_open_files() const { return open_file_count_ > 0; }
   // Returns the files that may have pages in a writable shared mapping.
   const absl::btree_set<InodeId>& get_mapped_inode_ids() const { return mapped_inode_ids_; }

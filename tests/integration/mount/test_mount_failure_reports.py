@@ -1,5 +1,6 @@
 """Which calls report a failed save, and when its file is flagged instead."""
 
+import ctypes
 import errno
 import os
 import subprocess
@@ -10,9 +11,8 @@ from pathlib import Path
 import pytest
 from harness import COMMAND_TIMEOUT_S, Cluster, make_command, wait_until
 from kernel_reads import SUBMIT_LIBAIO_FSYNC
-from known_issues import check_outcome, mark_known_issue
-from mount_support import (PYTHON, expect_error, is_mounted, mount_in_foreground, requires_root, run_program,
-                           start_python, wait_for_blocked_request)
+from mount_support import (PYTHON, expect_error, is_mounted, libc, mount_in_foreground, requires_root,
+                           run_program, start_python, wait_for_blocked_request)
 
 OLD_CONTENTS = b"o" * 4096
 SCRIPT_FUNCTIONS = """
@@ -250,36 +250,74 @@ os.fsync(os.open(sys.argv[1], os.O_RDWR))
 """)
 
 
-@mark_known_issue("a failed save fails the later writes of all descriptors that were open")
-def test_idle_descriptor_can_write_after_the_failed_save_of_another(cluster: Cluster) -> None:
-    path = cluster.mount() / "limited/file"
-    source = """
-import errno, os, sys
+@pytest.mark.parametrize("first_call", ["expect_failure(os.fsync, descriptor)", "wait_for_failure()"])
+def test_idle_descriptor_can_write_after_the_failed_save_of_another(cluster, first_call):
+    run_program(PYTHON, "-c", SCRIPT_FUNCTIONS + f"""
 idle_descriptor, descriptor = (os.open(sys.argv[1], os.O_RDWR) for _ in range(2))
 os.pwrite(descriptor, b"n" * 500_000, 4096)
-for function, *arguments in ((os.fsync, descriptor), (os.write, idle_descriptor, b"n")):
-    try:
-        print(function(*arguments))
-    except OSError as error:
-        print(errno.errorcode[error.errno])
+{first_call}
+assert os.write(idle_descriptor, b"n") == 1
+expect_failure(os.fsync, idle_descriptor)
+os.fsync(idle_descriptor)
+os.close(idle_descriptor)
+expect_failure(os.write, descriptor, b"n")
+""", cluster.mount() / "limited/file")
+    assert cluster.read_file("/limited/file") == b"n" + OLD_CONTENTS[1:]
+
+
+SUBMIT_LIBAIO_WRITE = f"""
+import ctypes, struct
+libaio, context, one = ctypes.CDLL("libaio.so.1"), ctypes.c_void_p(), ctypes.c_long(1)
+assert libaio.io_setup(1, ctypes.byref(context)) == 0
+import fcntl
+fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+buffer = ctypes.create_string_buffer(1)
+request = struct.pack("=12xIH2xIQQ24x", {os.RWF_DSYNC}, 1, descriptor, ctypes.addressof(buffer), 1)
+assert libaio.io_submit(context, one, ctypes.byref(ctypes.c_char_p(request))) == 1
 """
-    check_outcome(run_program(PYTHON, "-c", source, path).split(), [b"EDQUOT", b"1"])
+for_each_libaio_sync = pytest.mark.parametrize("submission", [SUBMIT_LIBAIO_FSYNC, SUBMIT_LIBAIO_WRITE],
+                                               ids=["fsync", "write"])
 
 
-@mark_known_issue("the reply to an asynchronous fsync counts as a report, although its process is killed",
-                  is_deterministic=False)
-def test_failure_is_flagged_if_the_process_is_killed_in_a_libaio_fsync(cluster: Cluster,
-                                                                       mount_point: Path) -> None:
+@for_each_libaio_sync
+def test_failure_is_flagged_if_the_process_is_killed_in_a_libaio_sync(cluster, mount_point, submission):
     mount_process = mount_in_foreground(cluster, mount_point)
     cluster.run_local("pause", "storage-0", "storage-1")
-    source = SCRIPT_PREFIX + SUBMIT_LIBAIO_FSYNC + "print('submitted'); input()"
+    source = SCRIPT_PREFIX + submission + "print('submitted'); input()"
     with start_python(source, mount_point / "limited/file") as writer:
         assert writer.stdout.readline() == "submitted\n"
         time.sleep(0.5)  # The kernel sends the request.
         writer.kill()
         cluster.run_local("resume", "storage-0", "storage-1")
     assert unmount_and_read(cluster, mount_point, mount_process) == OLD_CONTENTS
-    check_outcome(cluster.get_layout("/limited/file").get("failed_save"), "writes")
+    assert cluster.get_layout("/limited/file").get("failed_save") == "writes"
+
+
+@for_each_libaio_sync
+def test_libaio_sync_of_a_process_that_closes_the_file_sets_no_flag(cluster, mount_point, submission):
+    mount_process = mount_in_foreground(cluster, mount_point)
+    run_writer(mount_point, submission + """
+event = (ctypes.c_int64 * 4)()
+assert (libaio.io_getevents(context, one, one, event, None), event[2]) == (1, -errno.EDQUOT)
+expect_failure(os.close, descriptor)
+""")
+    assert unmount_and_read(cluster, mount_point, mount_process) == OLD_CONTENTS
+    assert cluster.run_json("lost", "list") == []
+
+
+def test_read_of_a_discarded_append_fails(start_cluster):
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    root = cluster.mount()
+    (root / "other").touch()
+    cluster.run("quota", "set", "ridge:/", "--bytes", "64M")
+    descriptor = os.open(root / "log", os.O_RDWR | os.O_CREAT | os.O_APPEND)
+    try:
+        os.truncate(root / "other", 64 << 20)
+        os.write(descriptor, b"record")
+        with pytest.raises(OSError, match="Input/output error"):
+            wait_until(lambda: os.pread(descriptor, 100, 0) != b"record", "the background save has failed")
+    finally:
+        assert (libc.close(descriptor), ctypes.get_errno()) == (-1, errno.EDQUOT)
 
 
 def test_immediate_save_succeeds_beside_lost_bytes(start_cluster: Callable[..., Cluster]) -> None:

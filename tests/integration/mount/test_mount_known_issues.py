@@ -1,13 +1,10 @@
 """Open bugs and limits of the mount. The README and docs/limits.md list them."""
 
-import ctypes
-import errno
 import fcntl
 import os
 import time
 
 import pytest
-from harness import wait_until
 from known_issues import check_outcome, mark_known_issue
 from mount_support import (KERNEL_VERSION, check_libc_result, libc, mount_without_caller_access,
                            open_descriptor, requires_root)
@@ -73,19 +70,3 @@ def test_offset_after_an_append_is_its_end(directories):
                 os.write(descriptor, record)
             offsets = [os.lseek(descriptor, 0, os.SEEK_CUR) for descriptor in records]
         check_outcome(sorted(offsets), [5, 10])
-
-
-@mark_known_issue("the discard of an append records no range")
-def test_read_of_a_discarded_append_fails(start_cluster):
-    cluster = start_cluster(storage_count=2, has_trash=True)
-    root = cluster.mount()
-    (root / "other").touch()
-    cluster.run("quota", "set", "ridge:/", "--bytes", "64M")
-    descriptor = os.open(root / "log", os.O_RDWR | os.O_CREAT | os.O_APPEND)
-    try:
-        os.truncate(root / "other", 64 << 20)
-        os.write(descriptor, b"record")
-        with pytest.raises(OSError, match="Input/output error"):
-            wait_until(lambda: os.pread(descriptor, 100, 0) != b"record", "the background save has failed")
-    finally:
-        assert (libc.close(descriptor), ctypes.get_errno()) == (-1, errno.EDQUOT)

@@ -70,6 +70,10 @@ class SimulatedInspector final : public CallerInspector {
                                      bool /*is_at_possible_size*/) override {
     co_return {may_inspect_calls_ ? AppendFlag::kNone : AppendFlag::kUnknown};
   }
+  Task<bool> is_asynchronous_write(DirectTransfer /*transfer*/) override { co_return false; }
+  Task<std::optional<size_t>> count_descriptors(DirectTransfer /*transfer*/) override {
+    co_return std::nullopt;
+  }
   Task<Status> fill_mapped_buffer(DirectTransfer /*transfer*/, ByteChain /*data*/,
                                   std::vector<InodeId> /*inode_ids*/) override {
     co_return {};
@@ -78,6 +82,7 @@ class SimulatedInspector final : public CallerInspector {
   std::vector<uint32_t> read_supplementary_groups(pid_t /*thread_id*/) override { return {}; }
   LinuxCapabilities read_linux_capabilities(pid_t /*thread_id*/) override { return {}; }
   bool lacks_set_id_capability(pid_t /*thread_id*/) override { return false; }
+  ThreadKind read_thread_kind(pid_t /*thread_id*/) override { return ThreadKind::kUser; }
   PendingSignals read_pending_signals(pid_t thread_id) override {
     return {.is_fatal = kernel_.connection.is_killed(thread_id)};
   }

@@ -8,6 +8,3 @@ set_tests_properties(known_issue_frozen_lease_holder PROPERTIES
 add_test(NAME known_issue_paused_upload COMMAND client_test --gtest_also_run_disabled_tests
                                                 --gtest_filter=WholeFile.DISABLED_UnnamedFileOutlastsAPause)
 set_tests_properties(known_issue_paused_upload PROPERTIES PASS_REGULAR_EXPRESSION "the pause has deleted the upload")
-add_test(NAME known_issue_late_flag COMMAND client_test --gtest_also_run_disabled_tests
-                                            --gtest_filter=WholeFile.DISABLED_LateFlagLeavesAReplacementReadable)
-set_tests_properties(known_issue_late_flag PROPERTIES PASS_REGULAR_EXPRESSION "the flag has made the replacement unreadable")

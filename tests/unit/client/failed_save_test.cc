@@ -28,6 +28,15 @@ class FailedSave : public ClientFixture {
     EXPECT_OK(co_await cluster.wait_until_ready());
   }
 
+  // The save fails without a reply of the shard.
+  Task<> flush_during_partition(OpenFile& file) {
+    for (const std::string& name : cluster.get_meta_names())
+      get_simulator().get_network().block("test", name);
+    co_await file.flush();
+    for (const std::string& name : cluster.get_meta_names())
+      get_simulator().get_network().unblock("test", name);
+  }
+
   Task<Status> take_and_lose_lock(const OpenFile& file) {
     const InodeId inode_id = file.get_inode_id();
     RIDGE_CO_TRY(
@@ -160,6 +169,38 @@ SIMULATION_TEST_F(FailedSave, DoesNotFlagContentsThatWereReplacedSince) {
   file.reset();
   EXPECT_THAT(co_await list_flagged_files(), IsEmpty());
   EXPECT_TRUE(has_bytes(co_await read_file(), "new contents"));
+}
+
+SIMULATION_TEST_F(FailedSave, OfStoresInAPartitionDoesNotFlagALaterReplacement) {
+  CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
+  CO_ASSERT_OK(co_await file->write(2, to_chain("xx"), WriteSource::kMapping));
+  co_await flush_during_partition(*file);
+  CO_ASSERT_OK(co_await other_client->put_file(root_user, "/a", to_chain("new")));
+  file.reset();
+  EXPECT_THAT(co_await list_flagged_files(), IsEmpty());
+  EXPECT_TRUE(has_bytes(co_await read_file(), "new"));
+}
+
+SIMULATION_TEST_F(FailedSave, OfStoresAndWritesInAPartitionLeavesAReplacementReadable) {
+  CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
+  CO_ASSERT_OK(co_await file->write(2, to_chain("xx"), WriteSource::kMapping));
+  CO_ASSERT_OK(co_await other_client->put_file(root_user, "/a", to_chain("new")));
+  CO_ASSERT_OK(co_await file->write(0, to_chain("x")));
+  co_await flush_during_partition(*file);
+  file.reset();
+  EXPECT_THAT(co_await list_flagged_files(), ElementsAre("/a"));
+  EXPECT_TRUE(has_bytes(co_await read_file(), "new"));
+}
+
+SIMULATION_TEST_F(FailedSave, OfStoresInAPartitionFlagsTheReplacementThatWasMapped) {
+  CO_ASSERT_ASSIGN(std::optional<OpenFile> file, co_await start_and_open());
+  CO_ASSERT_OK(co_await other_client->put_file(root_user, "/a", to_chain("new")));
+  CO_ASSERT_OK(co_await file->read(0, 3));
+  CO_ASSERT_OK(co_await file->write(2, to_chain("x"), WriteSource::kMapping));
+  co_await flush_during_partition(*file);
+  file.reset();
+  EXPECT_THAT(co_await list_flagged_files(), ElementsAre("/a [0, 3)"));
+  EXPECT_ERROR(co_await read_file(), ErrorCode::kIo);
 }
 
 SIMULATION_TEST_F(FailedSave, IsFlaggedWhenTheMetadataServiceReturns) {

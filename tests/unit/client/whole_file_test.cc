@@ -295,23 +295,6 @@ SIMULATION_TEST_F(WholeFile, DISABLED_UnnamedFileOutlastsAPause) {
   EXPECT_OK(co_await file.publish()) << "the pause has deleted the upload";
 }
 
-// Expected to fail: a flag from a metadata outage has no generation.
-SIMULATION_TEST_F(WholeFile, DISABLED_LateFlagLeavesAReplacementReadable) {
-  CO_ASSERT_OK(co_await start());
-  CO_ASSERT_OK(co_await client->put_file(root_user, in_root("a"), to_chain("old")));
-  CO_ASSERT_ASSIGN(OpenFile file, co_await client->open_file(root_user, in_root("a"), O_RDWR));
-  for (const std::string& name : cluster.get_meta_names()) get_simulator().get_network().block("test", name);
-  CO_ASSERT_OK(co_await file.write(0, to_chain("store"), WriteSource::kMapping));
-  co_await file.flush();
-  for (const std::string& name : cluster.get_meta_names())
-    get_simulator().get_network().unblock("test", name);
-  CO_ASSERT_OK(co_await other_client->put_file(root_user, in_root("a"), to_chain("new")));
-  file.stop_reporting();
-  co_await file.flush();
-  EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, in_root("a")), "new"))
-      << "the flag has made the replacement unreadable";
-}
-
 SIMULATION_TEST_F(WholeFile, AdoptsChangedPolicy) {
   CO_ASSERT_OK(co_await start());
   CO_ASSERT_OK(co_await client->put_file(root_user, in_root("a"), to_chain("x")));
