@@ -33,7 +33,7 @@ Task<SystemCall> read_system_call(pid_t thread_id);
 // `reader` makes it. The result is kNoSystemCall if the thread uses `max_cpu_time` without sleeping.
 Task<SystemCall> read_system_call(pid_t thread_id, CallerReader& reader, Duration max_cpu_time);
 // Returns once execve(2) has replaced the thread's memory, and has not yet loaded the program. In between it
-// holds that lock while it closes descriptors and, before Linux 7.3, waits for the transfers of libaio.
+// holds that lock and, before Linux 7.3, waits for the transfers of libaio.
 Task<> wait_for_execve(pid_t thread_id);
 
 uint64_t hash_registers(const SystemCall& call);

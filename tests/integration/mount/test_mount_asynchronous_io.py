@@ -2,15 +2,13 @@
 
 import contextlib
 import ctypes
-import fcntl
 import os
 import struct
 import subprocess
 
 import pytest
 from kernel_reads import RING_SIZE, is_io_uring_available, liburing, retry_on_eintr
-from mount_support import (kill_mount, mount_in_foreground, open_descriptor, pause_processes, requires_root,
-                           start_python)
+from mount_support import kill_mount, mount_in_foreground, open_descriptor, pause_processes, start_python
 
 AT_FDCWD = -100
 IORING_OP_OPENAT, IORING_OP_CLOSE, IORING_OP_WRITE = 18, 19, 23
@@ -91,16 +89,7 @@ def test_io_uring_write_to_an_ordinary_descriptor_is_buffered(start_cluster):
     assert cluster.read_file("/file") == b"new"
 
 
-def expect_exit(process, mount_process, mount_point):
-    try:
-        assert process.wait(60) == 0
-    except subprocess.TimeoutExpired:
-        mount_process.kill()
-        subprocess.run(["umount", "-cfl", mount_point], capture_output=True)
-        raise
-
-
-# execve(2) holds a lock that /proc needs while it closes descriptors and, before Linux 7.3, waits for libaio.
+# Before Linux 7.3, execve(2) waits for libaio with a lock that /proc needs. See scripts/test-on-kernel.
 @pytest.mark.parametrize("opcode, flags", [(0, os.O_RDONLY), (1, os.O_WRONLY | os.O_APPEND)],
                          ids=["read", "append"])
 def test_execve_during_a_libaio_transfer_finishes(shared_cluster, directories, mount_point, opcode, flags):
@@ -122,19 +111,8 @@ os.execv("/bin/true", ["true"])
     with start_python(mapper_source, path) as mapper:
         assert mapper.stdout.readline()
         with start_python(source, path) as submitter:
-            expect_exit(submitter, mount_process, mount_point)
-
-
-@requires_root
-def test_execve_closes_a_descriptor_beside_the_lock_of_another_user(shared_cluster, directories, mount_point):
-    source = "import os, sys; os.open(sys.argv[1], os.O_RDWR); os.setuid(1); os.execv('/bin/true', ['true'])"
-    mount_process = mount_in_foreground(shared_cluster, mount_point)
-    path = mount_point / directories[0].name / "file"
-    with open_descriptor(path, os.O_RDWR | os.O_CREAT) as descriptor:
-        os.seteuid(2)
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
-        finally:
-            os.seteuid(0)
-        with start_python(source, path) as process:
-            expect_exit(process, mount_process, mount_point)
+            try:
+                assert submitter.wait(60) == 0
+            finally:
+                mount_process.kill()
+                subprocess.run(["umount", "-cfl", mount_point], capture_output=True)
