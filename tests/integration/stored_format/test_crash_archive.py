@@ -228,6 +228,22 @@ def test_marked_file_blocks_no_maintenance(cluster: Cluster) -> None:
 
 
 @select_scenarios("failed_save", releases=("0.4.0",))
+def test_marked_file_without_redundancy_blocks_only_the_stop_of_its_servers(cluster: Cluster) -> None:
+    mount_point = recover_cluster(cluster)
+    # Resync does not copy the new bytes of a marked chunk.
+    cluster.run("resync", "pause")
+    with (mount_point / "limited/log").open("r+b", buffering=0) as file:
+        file.write(b"SAVED")
+    cluster.run("resync", "resume")
+    cluster.run_local("up", "--storage", len(cluster.run_json("server", "list")) + 1)
+    exit_codes = {name: cluster.run("wait-to-stop", name, "--timeout", "2m", exit_code=None).returncode
+                  for name in (row["name"] for row in cluster.run_json("server", "list"))}
+    file_servers = list_servers(cluster, "/limited/log")
+    assert len(file_servers) < len(exit_codes)
+    assert exit_codes == {name: 3 if name in file_servers else 0 for name in exit_codes}
+
+
+@select_scenarios("failed_save", releases=("0.4.0",))
 def test_marked_file_blocks_maintenance_if_its_saved_bytes_are_lost(cluster: Cluster) -> None:
     recover_cluster(cluster)
     servers = list_servers(cluster, "/limited/log")
