@@ -191,16 +191,17 @@ Task<Result<StoreEntry>> resolve_removable_entry(FileBatch& batch, const Operand
   co_return entry;
 }
 
-// Removes an entry whose inode an override has discarded, so that only the entry has its type.
+// Removes an entry whose inode is damaged, or discarded by an override, so that only the entry has its type.
 Task<Status> remove_dangling_entry(FileBatch& batch, const RemoveArguments& arguments,
                                    const Operand& operand) {
   StoreEntry entry{.path = remove_trailing_slash(operand).store_path, .text = operand.text};
   RIDGE_CO_ASSIGN(entry.link, co_await batch.get_resolver().resolve_link(entry.path));
   Session& session = batch.get_session();
-  RIDGE_CO_ASSIGN(const InodeReply reply,
-                  co_await session.get_namespace().lookup_entry(session.get_credentials(),
-                                                                entry.link.directory_id, entry.link.name));
-  entry.attributes = reply.attributes;
+  const Result<InodeReply> reply = co_await session.get_namespace().lookup_entry(
+      session.get_credentials(), entry.link.directory_id, entry.link.name);
+  if (!reply && !reply.has_error_code(ErrorCode::kCorrupt)) co_return reply.error();
+  // The shard refuses the unlink of a directory.
+  entry.attributes = reply ? reply->attributes : Attributes{.type = FileType::kRegular};
   if (operand.store_path.ends_with('/') && entry.attributes.type != FileType::kDirectory)
     co_return make_error(ErrorCode::kNotDirectory, "not a directory");
   co_return co_await remove_entry(batch, arguments, entry);
@@ -209,7 +210,7 @@ Task<Status> remove_dangling_entry(FileBatch& batch, const RemoveArguments& argu
 Task<> remove_operand(FileBatch& batch, const RemoveArguments& arguments, Operand operand) {
   const Result<StoreEntry> entry = co_await resolve_removable_entry(batch, operand);
   if (arguments.should_ignore_missing && entry.has_error_code(ErrorCode::kNotFound)) co_return;
-  if (entry.has_error_code(ErrorCode::kStaleHandle)) {
+  if (entry.has_error_code(ErrorCode::kStaleHandle) || entry.has_error_code(ErrorCode::kCorrupt)) {
     const Status status = co_await remove_dangling_entry(batch, arguments, operand);
     if (!status) co_await batch.report_failure(get_file_name(operand), status.error());
     co_return;

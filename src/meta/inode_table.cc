@@ -19,13 +19,27 @@ Error make_quarantine_error(InodeId inode_id) {
 
 Status validate_stored_inode(const Inode& inode, InodeId inode_id) {
   if (inode.id != inode_id) return make_error(ErrorCode::kCorrupt, "its record has the id {}", inode.id);
-  if (inode.directory) RIDGE_TRY(validate_geometry(inode.directory->policy.geometry));
   const InodeContents& contents = inode.contents;
   if (contents.queue_entry && contents.queue_entry->section > QueueSection::kLost)
     return make_error(ErrorCode::kCorrupt, "it has the unknown queue section {}",
                       contents.queue_entry->section);
   if (contents.first_chunk) RIDGE_TRY(validate_stored_chunk(*contents.first_chunk, 0));
   return validate_stored_layout(contents.layout);
+}
+
+// The entries of the directory do not depend on its policy, so they stay accessible.
+void replace_invalid_policy(InodeId directory_id, Policy& policy) {
+  const Status status = validate_stored_policy(policy);
+  if (status) return;
+  report_inconsistency(fmt::format("directory inode {} uses -N 2 until 'ridge policy set', because its {}",
+                                   directory_id, status.error().message));
+  policy = {.data_mirror_count = 2};
+}
+
+// Returns nullopt unless the record decodes, and is that of `inode_id`.
+std::optional<Inode> read_unvalidated_inode(Transaction& transaction, InodeId inode_id) {
+  Result<Inode> inode = decode<Inode>(transaction.get(make_inode_key(inode_id)).value());
+  return inode && inode->id == inode_id ? std::optional(std::move(*inode)) : std::nullopt;
 }
 
 // No caller could use an invalid record safely, so it is treated like one that does not decode.
@@ -37,10 +51,54 @@ Result<Inode> decode_inode(InodeId inode_id, std::string_view value) {
   } else if (inode->type == FileType::kRegular) {
     last_read_inode_id = inode_id;
   }
+  if (inode && inode->directory) replace_invalid_policy(inode_id, inode->directory->policy);
   return inode;
 }
 
 }  // namespace
+
+Status validate_stored_policy(const Policy& policy) {
+  if (policy.data_mirror_count >= 1 && policy.data_mirror_count <= kMaxDataMirrorCount &&
+      (policy.pool_ids.size() <= 1 || policy.pool_ids.size() == policy.data_mirror_count))
+    return validate_geometry(policy.geometry);
+  return make_error(ErrorCode::kCorrupt, "policy has {} data mirrors and {} pools", policy.data_mirror_count,
+                    policy.pool_ids.size());
+}
+
+Inode InodeTable::salvage_inode(Transaction& transaction, InodeId inode_id) {
+  // A nonzero `xattr_list_size` makes erase_xattrs() scan the keys.
+  Inode inode =
+      read_unvalidated_inode(transaction, inode_id).value_or(Inode{.id = inode_id, .xattr_list_size = 1});
+  FileLayout& layout = inode.contents.layout;
+  if (inode.contents.first_chunk && !validate_stored_chunk(*inode.contents.first_chunk, 0))
+    inode.contents.first_chunk.reset();
+  if (layout.size > kMaxFileSize) layout.size = 0;
+  if (!validate_stored_layout(layout)) {
+    layout.mirrors.erase(
+        std::ranges::remove_if(layout.mirrors,
+                               [](const Mirror& mirror) { return mirror.kind != MirrorKind::kData; })
+            .begin(),
+        layout.mirrors.end());
+  }
+  return inode;
+}
+
+bool InodeTable::unlink_damaged_inode(Transaction& transaction, InodeId inode_id, const Link& link) {
+  const auto load_charge = [&] {
+    const Inode inode = salvage_inode(transaction, inode_id);
+    return inode.links.empty() ? Charge() : get_charge(inode);
+  };
+  last_charge_ = {inode_id, load_charge()};
+  std::optional<Inode> inode = read_unvalidated_inode(transaction, inode_id);
+  if (inode) inode->links.erase(std::ranges::remove(inode->links, link).begin(), inode->links.end());
+  if (!inode || inode->links.empty()) {
+    erase(transaction, inode_id);
+    return false;
+  }
+  transaction.put(make_inode_key(inode_id), encode(*inode));
+  update_charge(transaction, inode_id, load_charge());
+  return true;
+}
 
 Result<Inode> InodeTable::read_inode(Transaction& transaction, InodeId inode_id) {
   const std::optional<std::string> value = transaction.get(make_inode_key(inode_id));

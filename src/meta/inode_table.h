@@ -20,6 +20,9 @@ namespace ridge {
 inline constexpr uint64_t kInodeRunLength = 1024;
 inline constexpr InodeId kEndInodeId{UINT64_MAX};
 
+// InodeTable replaces a stored policy that fails this check.
+Status validate_stored_policy(const Policy& policy);
+
 // The inodes of one shard. Directories are cached, and are written once for each log entry.
 // Storing or erasing an inode recalls its leases, and updates the UsageLedger.
 class InodeTable {
@@ -55,6 +58,12 @@ class InodeTable {
   // store() for a file whose names and contents are unchanged. It does not call the observers.
   void store_layout(Transaction& transaction, const Inode& inode);
   void erase(Transaction& transaction, InodeId inode_id);
+  // These two are for an inode whose load() fails with kCorrupt. The first returns the parts of its record
+  // that are valid, which may be only the id. Never store the result.
+  static Inode salvage_inode(Transaction& transaction, InodeId inode_id);
+  // Removes `link` from the record. Returns false if it has erased the record, because no other name is
+  // known.
+  bool unlink_damaged_inode(Transaction& transaction, InodeId inode_id, const Link& link);
   // Returns up to `limit` inodes of all types with an id in [first_id, end_id), in order. The page ends with
   // the inode that reaches kStepRecordBytes. It omits those that do not decode.
   Page scan(Transaction& transaction, InodeId first_id, InodeId end_id, size_t limit);

@@ -253,6 +253,9 @@ class ShardHost::Implementation {
       }
       const DomainScope scope(get_task_domain(report.shard_id));
       timestamp = leader->second->get_lifetime().handle_report(caller, request.session_id, report);
+      std::ranges::copy(
+          leader->second->get_lifetime().list_charged_orphans(caller, request.session_id, report),
+          std::back_inserter(reply.charged_orphan_ids));
     }
     co_return reply;
   }

@@ -189,6 +189,9 @@ struct SessionReport {
 
 struct KeepAliveReply {
   std::vector<LeaderTimestamp> timestamps;  // For each report. The term is zero if the thread does not lead.
+  // The reported files that have no name, and count towards a quota until their close. Since format
+  // version 6.
+  std::vector<InodeId> charged_orphan_ids;
 };
 
 // Renews the session on the shards that the receiving thread leads. Safe to retry, delay and reorder.

@@ -356,6 +356,7 @@ Task<> ShardCaller::send_keep_alive(Address address, KeepAliveRequest request,
       address, kSessionRoute, request,
       {.timeout = 3 * kKeepAliveInterval, .silence_timeout = 2 * kKeepAliveInterval});
   if (!reply || reply->timestamps.size() != request.reports.size()) co_return;
+  for (const InodeId inode_id : reply->charged_orphan_ids) record_charged_orphan(inode_id);
   for (size_t index = 0; index < request.reports.size(); ++index) {
     ShardSession& session = *shard_sessions_.at(request.reports[index].shard_id);
     if (reply->timestamps[index].term == 0) continue;

@@ -30,6 +30,25 @@ bool can_park_as_lost(const FileLayout& layout) {
          RIDGE_IS_BUG_PLANTED("lost-verdict-outlives-pass");
 }
 
+// Stores the released copies as chunks of a destination whose inode is damaged, so that their blobs stay
+// until it is removed. They lie beyond its own chunks, which a replacement cannot edit without the layout.
+void set_aside_chunks(FileState& state, Transaction& transaction, const ChunkTransfer& transfer,
+                      std::vector<Chunk> chunks) {
+  for (Chunk& chunk : chunks) {
+    if (transfer.split_mirror_id != MirrorId{}) {
+      const ChunkCopy copy = *find_copy(chunk, transfer.split_mirror_id);
+      chunk = {.index = chunk.index, .generation = copy.generation, .copies = {copy}};
+    }
+    chunk.flags = {};
+    chunk.index |= kEndChunkIndex / 2;
+    // The replay of a change log can release a copy twice.
+    if (!state.chunks.scan_later_chunks(transaction, transfer.destination_id, chunk.index, chunk.index + 1, 1)
+             .chunks.empty())
+      continue;
+    state.chunks.replace_chunk(transaction, transfer.destination_id, nullptr, &chunk);
+  }
+}
+
 }  // namespace
 
 void diverge_from_change_log(InodeContents& contents, uint64_t layout_version) {
@@ -233,6 +252,8 @@ void FileEdit::send_chunks(FileState& state, Transaction& transaction, InodeId s
     state.shard.get_inodes().store_layout(transaction, *destination);
     // The blobs may have moved to a group that the present pass has already visited.
     state.map_tracker.repeat_verification(transaction, state.map_tracker.get_pass().verified_target_ids);
+  } else if (destination.has_error_code(ErrorCode::kCorrupt)) {
+    set_aside_chunks(state, transaction, *transfer, std::move(chunks));
   }
   if (is_last) state.transfers.end_transfer(transaction, source_id);
 }

@@ -139,6 +139,25 @@ void FileStore::delete_file(Transaction& transaction, Inode& inode) {
   }
 }
 
+Status FileStore::check_damaged_file_deletion(Transaction& transaction, InodeId inode_id) const {
+  FileState& state = *implementation_->state;
+  const ChunkTransfer* transfer = state.transfers.find_transfer(inode_id);
+  if (transfer == nullptr || !state.shard.get_inodes().load(transaction, transfer->destination_id)) return {};
+  return make_error(
+      ErrorCode::kCorrupt,
+      "inode {} is damaged, and has an unfinished split to inode {}; remove and purge that first", inode_id,
+      transfer->destination_id);
+}
+
+void FileStore::delete_damaged_file(Transaction& transaction, const Inode& inode) {
+  FileState& state = *implementation_->state;
+  if (const std::optional<Chunk>& chunk = inode.contents.first_chunk)
+    state.chunks.replace_chunk(transaction, inode.id, &*chunk, nullptr);
+  state.drop_blobs(transaction, 0, /*is_automatic=*/false);
+  transaction.erase(make_key(FileKey::kFailedSave, inode.id));
+  implementation_->space_reclaimer.add_deleted_file(transaction, inode.id);
+}
+
 Task<> FileStore::wait_for_deletions() { return implementation_->space_reclaimer.wait_for_deletions(); }
 
 Task<Status> FileStore::change_mirrors(ChangeMirrorsRequest request,

@@ -48,6 +48,11 @@ class FileStore {
   bool are_blobs_retained(const Inode& inode) const;
   // Takes over the contents of an inode that the caller erases in this transaction.
   void delete_file(Transaction& transaction, Inode& inode);
+  // These two are for an inode whose load fails with kCorrupt. The first refuses the source of a transfer,
+  // whose destination would get a hole. The second takes the result of InodeTable::salvage_inode(), and
+  // leaves the counters of files to the next recount.
+  Status check_damaged_file_deletion(Transaction& transaction, InodeId inode_id) const;
+  void delete_damaged_file(Transaction& transaction, const Inode& inode);
   // Returns once the blobs of the files that are deleted now are gone from the targets that are up.
   Task<> wait_for_deletions();
 

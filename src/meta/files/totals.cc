@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replica/consistency_monitor.h"
+
 namespace ridge {
 namespace {
 
@@ -9,7 +11,7 @@ namespace {
 void add_demand(std::vector<PoolDemand>& totals, const PoolDemand& demand, int sign) {
   auto total = std::ranges::find(totals, demand.pool_id, &PoolDemand::pool_id);
   if (total == totals.end()) total = totals.insert(total, {demand.pool_id});
-  total->byte_count += static_cast<uint64_t>(sign) * demand.byte_count;
+  total->byte_count += sign > 0 ? demand.byte_count : -std::min(total->byte_count, demand.byte_count);
   total->domain_count = std::max(total->domain_count, demand.domain_count);
   if (total->byte_count == 0) totals.erase(total);
 }
@@ -85,8 +87,11 @@ void FileTotals::count_chunk_flags(InodeId inode_id, const Chunk* old_chunk, con
   }
   for (const PoolDemand& demand : new_flags.pool_demands) add_demand(modify().pool_demands, demand, 1);
   for (const PoolDemand& demand : old_flags.pool_demands) add_demand(modify().pool_demands, demand, -1);
+  // The total must not wrap around if the stored flags are damaged.
+  const uint64_t old_bytes =
+      std::min<uint64_t>(old_flags.deferred_bytes, record_.counts.deferred_bytes + new_flags.deferred_bytes);
   const FileCounts change{
-      .deferred_bytes = uint64_t{new_flags.deferred_bytes} - old_flags.deferred_bytes,
+      .deferred_bytes = new_flags.deferred_bytes - old_bytes,
       .displaced_chunk_count = uint64_t{new_flags.is_displaced} - uint64_t{old_flags.is_displaced}};
   if (change != FileCounts())
     add_counts(inode_id, change, (new_chunk != nullptr ? new_chunk : old_chunk)->index);
@@ -95,7 +100,7 @@ void FileTotals::count_chunk_flags(InodeId inode_id, const Chunk* old_chunk, con
 std::vector<PoolDemand> FileTotals::list_pool_demands() const {
   std::vector<PoolDemand> demands = record_.pool_demands;
   uint64_t default_bytes = record_.counts.deferred_bytes;
-  for (const PoolDemand& demand : demands) default_bytes -= demand.byte_count;
+  for (const PoolDemand& demand : demands) default_bytes -= std::min(default_bytes, demand.byte_count);
   if (default_bytes > 0) demands.push_back({kDefaultPool, default_bytes, record_.deferred_domain_count});
   return demands;
 }
@@ -105,7 +110,21 @@ void FileTotals::depend_on_counts(Leadership& leadership, Transaction& transacti
   transaction.get(make_key(FileKey::kTotals));
 }
 
+void FileTotals::clear_unowned_demands() {
+  const FileCounts& counts = record_.counts;
+  if ((counts.deferred_bytes == 0 && record_.pool_demands.empty()) ||
+      counts.exposed_queue_length + counts.redundant_queue_length + counts.retrying_file_count +
+              counts.unplaceable_file_count + counts.lost_queue_length + counts.reclaiming_file_count >
+          0)
+    return;
+  report_inconsistency(
+      fmt::format("{} bytes were reserved for resync without a queued file", counts.deferred_bytes));
+  modify().counts.deferred_bytes = 0;
+  record_.pool_demands.clear();
+}
+
 void FileTotals::flush(Transaction& transaction) {
+  clear_unowned_demands();
   if (!std::exchange(is_dirty_, false)) return;
   Record record = record_;
   if (!has_stored_high_bits_) record.logical_bytes_high = record.unprotected_bytes_high = 0;

@@ -80,6 +80,9 @@ class FileTotals {
   void flush(Transaction& transaction);
 
  private:
+  // Only queued and deleted files have chunks with deferred bytes, so a remainder comes from damaged flags.
+  void clear_unowned_demands();
+
   Record record_;
   bool is_dirty_ = false;
   // A new leader may not have the newest map yet.

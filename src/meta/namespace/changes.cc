@@ -83,6 +83,12 @@ Status check_change(Namespace& services, RequestContext& context, const LinkChan
     if (change.removed_link) return {};
     return make_error(ErrorCode::kNotFound, "inode {} no longer exists", change.inode_id);
   }
+  if (inode.has_error_code(ErrorCode::kCorrupt) && !change.added_link) {
+    // Only root passes the check of an inode whose owner is unknown.
+    if (change.requires_ownership)
+      RIDGE_TRY(check_owner(context.caller, InodeTable::salvage_inode(context.transaction, change.inode_id)));
+    return services.files.check_damaged_file_deletion(context.transaction, change.inode_id);
+  }
   RIDGE_TRY(inode);
   if (change.added_link && !inode->directory)
     RIDGE_TRY(check_link_quota(services.shard, context.transaction, *inode, change));
@@ -102,6 +108,8 @@ Status check_change(Namespace& services, RequestContext& context, const LinkChan
 
 void apply_change(Namespace& services, RequestContext& context, const LinkChange& change) {
   Result<Inode> inode = services.shard.get_inodes().load(context.transaction, change.inode_id);
+  if (inode.has_error_code(ErrorCode::kCorrupt) && change.removed_link && !change.added_link)
+    services.lifetime.unlink_damaged_inode(context.transaction, change.inode_id, *change.removed_link);
   if (inode && (!inode->is_trashed || change.added_link))
     apply_link_change(services, context, *inode, change);
 }

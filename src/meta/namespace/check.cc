@@ -88,11 +88,25 @@ class PageChecker {
         add_violations(services_.lifetime.get_trash().check_entry(context.transaction, value));
       } else if (const Result<Inode> inode =
                      services_.shard.get_inodes().load(context.transaction, inode_id)) {
+        if (inode->directory) check_stored_policy(inode_id, value);
         check_inode(context.transaction, *inode);
-      } else {
+      } else if (!inode.has_error_code(
+                     ErrorCode::kCorrupt)) {  // The check of the files reports a quarantine.
         add_violation("inode {} has a malformed key", inode_id);
       }
     }
+  }
+
+  void check_stored_policy(InodeId directory_id, std::string_view value) {
+    const std::optional<DirectoryState> state = decode_record<Inode>(value).directory;
+    if (const Status status = state ? validate_stored_policy(state->policy) : Status(); !status)
+      add_violation("directory inode {} needs 'ridge policy set': its {}", directory_id,
+                    status.error().message);
+  }
+
+  bool has_shard(InodeId inode_id) const {
+    return get_shard_id(inode_id) != kRootShard &&
+           to_integer(get_shard_id(inode_id)) <= services_.shard_count;
   }
 
   void check_entry(Transaction& transaction, LinkPair pair, DirectoryCursor position) {
@@ -154,11 +168,16 @@ class PageChecker {
   }
 
   Task<Result<bool>> has_entry(const LinkPair& pair) {
+    if (!has_shard(pair.link.directory_id) || !validate_name(pair.link.name)) co_return false;
     const InspectEntryRequest request{.link = pair.link};
     while (true) {
       const Result<InspectEntryReply> inspection = co_await services_.shard.get_connection().call_shard(
           services_.router.get_shard(pair.link.directory_id, pair.link.name), request);
-      if (inspection.has_error_code(ErrorCode::kNotFound)) co_return false;
+      if (inspection.has_error_code(ErrorCode::kNotFound) ||
+          inspection.has_error_code(ErrorCode::kNotDirectory))
+        co_return false;
+      // The directory is quarantined, which the check of its shard reports.
+      if (inspection.has_error_code(ErrorCode::kCorrupt)) co_return true;
       if (inspection)
         co_return inspection->entry.inode_id == pair.entry.inode_id &&
             inspection->entry.type == pair.entry.type;
@@ -168,6 +187,7 @@ class PageChecker {
   }
 
   Task<Result<bool>> has_link(const LinkPair& pair) {
+    if (!has_shard(pair.entry.inode_id)) co_return false;
     const Result<GetLinksReply> reply = co_await services_.shard.get_connection().call_shard(
         get_shard_id(pair.entry.inode_id), GetLinksRequest{.inode_id = pair.entry.inode_id});
     if (reply.has_error_code(ErrorCode::kStaleHandle)) co_return false;
@@ -204,9 +224,11 @@ class PageChecker {
   }
 
   Task<Result<std::optional<Attributes>>> get_copy(InodeId directory_id, ShardId shard_id) {
+    if (!has_shard(directory_id)) co_return std::optional<Attributes>();
     const Result<InodeReply> reply = co_await services_.shard.get_connection().call_shard(
         shard_id, GetInodeRequest{.inode_id = directory_id});
-    if (reply.has_error_code(ErrorCode::kStaleHandle)) co_return std::optional<Attributes>();
+    if (reply.has_error_code(ErrorCode::kStaleHandle) || reply.has_error_code(ErrorCode::kCorrupt))
+      co_return std::optional<Attributes>();
     RIDGE_CO_TRY(reply);
     co_return std::optional(reply->attributes);
   }

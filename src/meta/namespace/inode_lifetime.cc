@@ -1,9 +1,11 @@
 #include "meta/namespace/inode_lifetime.h"
 
+#include "base/format_version.h"
 #include "base/simulation_hooks.h"
 #include "meta/intent_locks.h"
 #include "meta/lifecycle/lifecycle_index.h"
 #include "meta/namespace/operations.h"
+#include "meta/quota/quota_enforcer.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
 #include "replica/consistency_monitor.h"
@@ -261,6 +263,23 @@ LeaderTimestamp InodeLifetime::handle_report(const Caller& caller, SessionId ses
   return now;
 }
 
+bool InodeLifetime::are_orphans_charged() const {
+  const QuotaTable& table = shard_.get_quotas().get_tracker().get_table();
+  return (!table.quotas.empty() || !table.owner_quotas.empty()) &&
+         is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version);
+}
+
+std::vector<InodeId> InodeLifetime::list_charged_orphans(const Caller& caller, SessionId session_id,
+                                                         const SessionReport& report) const {
+  std::vector<InodeId> inode_ids;
+  if (orphan_ids_.empty() || !are_orphans_charged()) return inode_ids;
+  const SessionTable::Session* session = shard_.get_sessions().find_active(session_id);
+  if (session == nullptr || session->key_id != caller.key_id) return inode_ids;
+  std::ranges::copy_if(report.open_inode_ids, std::back_inserter(inode_ids),
+                       [&](InodeId inode_id) { return orphan_holders_.has_open(inode_id, session_id); });
+  return inode_ids;
+}
+
 void InodeLifetime::release_opens_before(SessionId session_id, TimePoint end_time) {
   OpenTable& opens = shard_.get_opens();
   auto& open_times = open_times_[session_id];
@@ -423,6 +442,14 @@ void InodeLifetime::erase_inode(Transaction& transaction, Inode& inode) {
   file_locks_.erase_locks(transaction, inode.id);
   shard_.get_inodes().erase(transaction, inode.id);
   if (orphan_ids_.erase(inode.id) > 0) transaction.erase(make_orphan_key(inode.id));
+}
+
+void InodeLifetime::unlink_damaged_inode(Transaction& transaction, InodeId inode_id, const Link& link) {
+  const Inode inode = InodeTable::salvage_inode(transaction, inode_id);
+  if (shard_.get_inodes().unlink_damaged_inode(transaction, inode_id, link)) return;
+  files_.delete_damaged_file(transaction, inode);
+  erase_xattrs(transaction, inode);
+  file_locks_.erase_locks(transaction, inode_id);
 }
 
 Task<> InodeLifetime::reclaim_orphans() {

@@ -42,6 +42,11 @@ class InodeLifetime {
   void record_close(const ReportCloseRequest& request);
   // Call it outside any transaction.
   LeaderTimestamp handle_report(const Caller& caller, SessionId session_id, const SessionReport& report);
+  // True if clients should report the close of a file without a name at once, because it may free a quota.
+  bool are_orphans_charged() const;
+  // Returns KeepAliveReply::charged_orphan_ids.
+  std::vector<InodeId> list_charged_orphans(const Caller& caller, SessionId session_id,
+                                            const SessionReport& report) const;
   // Call it before the session is closed.
   void release_opens(SessionId session_id) { release_opens_before(session_id, TimePoint::max()); }
 
@@ -49,6 +54,9 @@ class InodeLifetime {
   void release_unlinked(Transaction& transaction, Inode& inode);
   // Erases an inode that has no name, even if it is open.
   void erase_inode(Transaction& transaction, Inode& inode);
+  // For an inode whose load fails with kCorrupt. Neither an open nor the trash keeps it, because nobody can
+  // read it.
+  void unlink_damaged_inode(Transaction& transaction, InodeId inode_id, const Link& link);
   // An orphan got its first name. The caller stores it.
   void adopt_orphan(Transaction& transaction, Inode& inode);
   bool is_orphan(InodeId inode_id) const { return orphan_ids_.contains(inode_id); }

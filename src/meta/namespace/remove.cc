@@ -1,8 +1,6 @@
-#include "base/format_version.h"
 #include "meta/namespace/entries.h"
 #include "meta/namespace/operations.h"
 #include "meta/namespace/planning.h"
-#include "meta/quota/quota_enforcer.h"
 
 namespace ridge {
 
@@ -29,11 +27,9 @@ RemoveReply make_remove_reply(Namespace& services, Transaction& transaction, con
     const Result<Inode> inode = services.shard.get_inodes().load(transaction, change.inode_id);
     if (!inode || inode->links.size() != 1) continue;
     Shard& shard = services.shard;
-    const QuotaTable& table = shard.get_quotas().get_tracker().get_table();
     return {inode->id,
-            inode->contents.layout.size > 0 && (!table.quotas.empty() || !table.owner_quotas.empty()) &&
-                shard.get_opens().has_open(inode->id, shard.get_leases().get_request_session_id()) &&
-                is_feature_enabled(Feature::kFormatVersion6, shard.get_map().format_version)};
+            inode->contents.layout.size > 0 && services.lifetime.are_orphans_charged() &&
+                shard.get_opens().has_open(inode->id, shard.get_leases().get_request_session_id())};
   }
   return {};
 }

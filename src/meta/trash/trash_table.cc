@@ -63,6 +63,15 @@ TrashEntryId get_entry_id(const Inode& inode, const TrashedLink& trashed) {
   return {trashed.link, trashed.deletion_time, inode.id};
 }
 
+// A damaged entry is skipped. Its file stays in the trash until it is purged for space.
+std::optional<TrashRecord> decode_entry(std::optional<std::string_view> value) {
+  if (!value) return std::nullopt;
+  Result<TrashRecord> record = decode<TrashRecord>(*value);
+  if (record) return std::move(*record);
+  report_inconsistency("an entry of the trash does not decode, and is skipped");
+  return std::nullopt;
+}
+
 bool has_removed_names(const Inode& inode) {
   return !inode.trashed_links.empty() || inode.unlisted_name_count > 0;
 }
@@ -398,7 +407,7 @@ void TrashTable::purge_file(Transaction& transaction, PoolId pool_id, const Tras
 }
 
 std::optional<TrashRecord> TrashTable::find_entry(Transaction& transaction, const TrashEntryId& id) {
-  return load_record<TrashRecord>(transaction, make_record_key(id));
+  return decode_entry(transaction.get(make_record_key(id)));
 }
 
 std::vector<TrashRecord> TrashTable::list_entries(Transaction& transaction, InodeId directory_id,
@@ -410,7 +419,7 @@ std::vector<TrashRecord> TrashTable::list_entries(Transaction& transaction, Inod
   const std::string end_key = get_prefix_end(make_key(directory_prefix, prefix));
   if (limit == 0 || begin_key >= end_key) return records;
   transaction.scan(begin_key, end_key, [&](std::string_view /*key*/, std::string_view value) {
-    records.push_back(decode_record<TrashRecord>(value));
+    if (std::optional<TrashRecord> record = decode_entry(value)) records.push_back(std::move(*record));
     return records.size() < limit;
   });
   return records;
@@ -430,8 +439,8 @@ std::vector<TrashRecord> TrashTable::list_expiring_entries(Transaction& transact
     });
     begin_key = records.size() + expiry_keys.size() < limit ? end_key : expiry_keys.back() + '\0';
     for (const std::string& key : expiry_keys) {
-      auto record = load_record<TrashRecord>(
-          transaction, make_key(KeyPrefix::kExtended, ExtendedKey::kTrashEntry, key.substr(end_key.size())));
+      auto record = decode_entry(
+          transaction.get(make_key(KeyPrefix::kExtended, ExtendedKey::kTrashEntry, key.substr(end_key.size()))));
       if (record && make_expiry_key(*record) == key) {
         records.push_back(std::move(*record));
         continue;
@@ -502,7 +511,9 @@ std::vector<std::string> TrashTable::check_inode(Transaction& transaction, const
 }
 
 std::vector<std::string> TrashTable::check_entry(Transaction& transaction, std::string_view value) {
-  const auto record = decode_record<TrashRecord>(value);
+  const std::optional<TrashRecord> decoded_record = decode_entry(value);
+  if (!decoded_record) return {"an entry of the trash does not decode"};
+  const TrashRecord& record = *decoded_record;
   const TrashEntryId& id = record.id;
   std::vector<std::string> violations;
   const auto add_violation = [&](std::string_view problem) {

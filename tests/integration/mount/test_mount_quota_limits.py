@@ -79,6 +79,19 @@ def test_close_of_a_reader_frees_the_quota(start_cluster) -> None:
     (tree / "file").write_bytes(data)
 
 
+def test_close_after_a_refusal_frees_the_quota(start_cluster) -> None:
+    cluster = start_cluster(storage_count=2)
+    tree, other_tree = cluster.mount("-o", "noleases"), cluster.mount("-o", "noleases")
+    cluster.run("quota", "set", tree, "--bytes", LIMIT_BYTES)
+    data = b"x" * (LIMIT_BYTES * 3 // 4)
+    (tree / "removed").write_bytes(data)
+    with open_descriptor(tree / "removed", os.O_RDONLY):
+        (other_tree / "removed").unlink()
+        with expect_error(errno.EDQUOT):
+            (other_tree / "refused").write_bytes(data)
+    (tree / "file").write_bytes(data)
+
+
 def test_close_frees_the_quota_of_a_leased_file(start_cluster) -> None:
     cluster = start_cluster(storage_count=2)
     tree, other_tree = cluster.mount("-o", "leases"), cluster.mount()

@@ -167,10 +167,12 @@ SIMULATION_TEST_F(InconsistentMetadata, CheckReportsAnInodeThatDoesNotDecode) {
               testing::Contains(testing::HasSubstr(fmt::format("inode {} is quarantined", kDamagedId))));
 }
 
-// Known issue: see CMakeLists.txt.
-SIMULATION_TEST_F(InconsistentMetadata, DISABLED_InodeThatDoesNotDecodeCanBeRemoved) {
+SIMULATION_TEST_F(InconsistentMetadata, InodeThatDoesNotDecodeCanBeRemoved) {
   co_await store_undecodable_inode();
   EXPECT_OK(co_await admin->get_namespace().unlink({}, kRootInode, "damaged"));
+  CO_ASSERT_ASSIGN(const CheckReport report,
+                   co_await check_cluster(admin->get_namespace(), cluster.get_connection()));
+  EXPECT_THAT(report.violations, testing::IsEmpty());
 }
 
 // Known issue: see CMakeLists.txt.
@@ -178,8 +180,9 @@ SIMULATION_TEST_F(InconsistentMetadata, DISABLED_ShardServesBesideADamagedRecord
   CO_ASSERT_OK(co_await start());
   co_await store_undecodable_record(make_key(KeyPrefix::kPreparedTransaction, ShardId{2}));
   CO_ASSERT_OK(co_await cluster.get_connection().refresh_map());
-  EXPECT_TRUE(co_await admin->get_namespace().make_directory({}, kRootInode, "directory", 0755))
-      << "the shard of the damaged record is unavailable";
+  const Result<InodeReply> reply =
+      co_await admin->get_namespace().make_directory({}, kRootInode, "directory", 0755);
+  EXPECT_TRUE(reply) << "the shard of the damaged record is unavailable: " << reply.error().message;
 }
 
 // Each rule records the groups of its author.

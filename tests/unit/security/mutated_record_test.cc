@@ -52,13 +52,6 @@ void mutate_one_field(Record& record, uint64_t mutation_index) {
   mutate_field(record, static_cast<int>(mutation_index * kPrimeStride % mutation_count));
 }
 
-// See the known issue about `deferred_bytes`.
-void mutate_chunk(Chunk& chunk, uint64_t mutation_index) {
-  const uint32_t deferred_bytes = chunk.flags.deferred_bytes;
-  mutate_one_field(chunk, mutation_index);
-  chunk.flags.deferred_bytes = deferred_bytes;
-}
-
 void remove_geometry(Inode& inode) { inode.contents.layout.mirrors.back().geometry = {}; }
 
 class MutatedRecord : public SecurityFixture {
@@ -70,7 +63,7 @@ class MutatedRecord : public SecurityFixture {
     CO_ASSERT_ASSIGN(const auto store, co_await open_thread_store(options, thread_index, open_memory_store));
     CO_ASSERT_ASSIGN(const auto groups, GroupStore::load_records(*store));
     GroupStore group(*store, shard_id, groups.at(shard_id));
-    auto record = decode_record<Record>(group.get(key).value());
+    auto record = decode_record<Record>(group.get(key).value_or(""));
     mutation(record);
     std::string write_list;
     append_write(write_list, key, encode(record));
@@ -104,6 +97,7 @@ class MutatedRecord : public SecurityFixture {
     }
   }
 
+  // A missing record starts with its default value.
   template <typename Record>
   Task<> mutate_replicas(std::string key, std::function<void(Record&)> mutation) {
     ConsistencyMonitor::should_abort = false;
@@ -125,6 +119,29 @@ class MutatedRecord : public SecurityFixture {
 
   Task<> mutate_second_chunk(std::function<void(Chunk&)> mutation) {
     return mutate_replicas(make_key(FileKey::kChunk, file_id, ChunkIndex{1}), std::move(mutation));
+  }
+
+  Task<std::vector<std::string>> list_violations() {
+    Result<CheckReport> report = co_await check_cluster(admin->get_namespace(), cluster.get_connection());
+    EXPECT_OK(report);
+    co_return report ? std::move(report->violations) : std::vector<std::string>();
+  }
+
+  Task<FileCounts> get_counts() {
+    co_await sleep_for(30s);
+    const Result<ShardStatus> status = co_await get_file_status(cluster.get_connection());
+    EXPECT_OK(status);
+    co_return status ? status->counts : FileCounts();
+  }
+
+  // The first check corrects the counters.
+  Task<> expect_recovery() {
+    CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), false));
+    co_await sleep_for(5min);
+    co_await list_violations();
+    EXPECT_THAT(co_await list_violations(), testing::IsEmpty());
+    CO_ASSERT_ASSIGN(const WaitResult result, co_await wait_for_resync(cluster.get_connection()));
+    EXPECT_EQ(result.outcome, WaitOutcome::kProtected);
   }
 
   Task<> expect_quarantine() {
@@ -204,9 +221,9 @@ Task<> run_mutation(uint64_t seed) {
         [&](Inode& inode) { mutate_one_field(inode.contents.layout, mutation_index); });
   else if (seed % 3 == 1)
     co_await test.mutate_inode(
-        [&](Inode& inode) { mutate_chunk(*inode.contents.first_chunk, mutation_index); });
+        [&](Inode& inode) { mutate_one_field(*inode.contents.first_chunk, mutation_index); });
   else
-    co_await test.mutate_second_chunk([&](Chunk& chunk) { mutate_chunk(chunk, mutation_index); });
+    co_await test.mutate_second_chunk([&](Chunk& chunk) { mutate_one_field(chunk, mutation_index); });
   co_await test.use_damaged_file();
 }
 
@@ -215,21 +232,92 @@ TEST(MutatedRecord, NoFieldOfALayoutOrChunkAffectsOtherFiles) {
     run_simulation([seed](Simulator&) { return run_mutation(seed); }, seed);
 }
 
-// Known issue: see CMakeLists.txt.
-SIMULATION_TEST_F(MutatedRecord, DISABLED_WrongDeferredBytesAffectNoOtherFile) {
+SIMULATION_TEST_F(MutatedRecord, WrongDeferredBytesAffectNoOtherFile) {
   co_await create_file(/*needs_resync=*/false);
   co_await mutate_second_chunk([](Chunk& chunk) { chunk.flags.deferred_bytes = UINT32_MAX - 1; });
   co_await use_damaged_file();
 }
 
-// Known issue: see CMakeLists.txt.
-SIMULATION_TEST_F(MutatedRecord, DISABLED_InvalidInodeLeavesTheResyncQueue) {
+SIMULATION_TEST_F(MutatedRecord, InvalidInodeLeavesTheResyncQueue) {
   co_await create_file(/*needs_resync=*/true);
   co_await mutate_inode(remove_geometry);
   CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), false));
   CO_ASSERT_ASSIGN(const WaitResult result,
                    co_await wait_for_resync(cluster.get_connection(), {.deadline = get_time() + 5min}));
   EXPECT_NE(result.outcome, WaitOutcome::kPending) << "the wait for resync includes the invalid inode";
+  CO_ASSERT_OK(co_await admin->get_namespace().unlink({}, kRootInode, "file"));
+  co_await expect_recovery();
+}
+
+SIMULATION_TEST_F(MutatedRecord, InodeWithAnotherIdLeavesTheResyncQueue) {
+  co_await create_file(/*needs_resync=*/true);
+  co_await mutate_inode([](Inode& inode) { inode.id = {}; });
+  CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), false));
+  CO_ASSERT_ASSIGN(const WaitResult result,
+                   co_await wait_for_resync(cluster.get_connection(), {.deadline = get_time() + 5min}));
+  EXPECT_THAT(result.outcome, testing::Not(testing::AnyOf(WaitOutcome::kPending, WaitOutcome::kProtected)));
+}
+
+SIMULATION_TEST_F(MutatedRecord, InvalidInodeStaysUntilItsLastNameIsRemoved) {
+  co_await create_file(/*needs_resync=*/false);
+  co_await mutate_inode([](Inode& inode) {
+    remove_geometry(inode);
+    inode.links.push_back({kRootInode, "other"});
+  });
+  const FileCounts counts = co_await get_counts();
+  CO_ASSERT_OK(co_await admin->get_namespace().unlink({}, kRootInode, "file"));
+  EXPECT_EQ((co_await get_counts()).blob_count, counts.blob_count);
+  EXPECT_ERROR(co_await admin->get_namespace().get_inode({}, file_id), ErrorCode::kCorrupt);
+}
+
+SIMULATION_TEST_F(MutatedRecord, MissingDeferredBytesReserveNoSpaceAfterTheResync) {
+  co_await create_file(/*needs_resync=*/true);
+  co_await mutate_second_chunk([](Chunk& chunk) { chunk.flags.deferred_bytes = 0; });
+  CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), false));
+  EXPECT_EQ((co_await get_counts()).deferred_bytes, 0);
+}
+
+SIMULATION_TEST_F(MutatedRecord, CheckCorrectsTheCounters) {
+  co_await create_file(/*needs_resync=*/false);
+  co_await mutate_inode([](Inode& inode) { ++inode.contents.layout.size; });
+  EXPECT_THAT(co_await list_violations(), testing::Contains(testing::HasSubstr("of the file counters")));
+  EXPECT_THAT(co_await list_violations(),
+              testing::Not(testing::Contains(testing::HasSubstr("file counters"))));
+}
+
+// /file is the deleted source of a replacement.
+SIMULATION_TEST_F(MutatedRecord, TransferToADamagedInodeKeepsItsBlobs) {
+  co_await create_file(/*needs_resync=*/false);
+  const InodeId destination_id = make_inode_id(get_shard_id(file_id), 1'000'000);
+  co_await mutate_replicas<Inode>(make_key(KeyPrefix::kInode, destination_id), [](Inode&) {});
+  co_await mutate_replicas<ChunkTransfer>(
+      make_key(FileKey::kTransfer, file_id),
+      [&](ChunkTransfer& transfer) { transfer.destination_id = destination_id; });
+  const FileCounts counts = co_await get_counts();
+  CO_ASSERT_OK(co_await admin->get_namespace().unlink({}, kRootInode, "file"));
+  const FileCounts later_counts = co_await get_counts();
+  EXPECT_EQ(later_counts.file_count, counts.file_count - 1);
+  EXPECT_EQ(later_counts.blob_count, counts.blob_count);
+}
+
+SIMULATION_TEST_F(MutatedRecord, DirectoryWithAnInvalidPolicyKeepsItsTree) {
+  co_await create_file(/*needs_resync=*/false);
+  co_await mutate_replicas<Inode>(make_key(KeyPrefix::kInode, kRootInode),
+                                  [](Inode& inode) { inode.directory->policy.geometry.data_unit_count = 0; });
+  EXPECT_OK(co_await admin->get_file({}, "/file"));
+  EXPECT_THAT(co_await list_violations(), testing::ElementsAre(testing::HasSubstr("ridge policy set")));
+  CO_ASSERT_OK(co_await admin->set_attributes({}, kRootInode, {.policy = Policy{1, {2, 1}}}));
+  co_await expect_recovery();
+}
+
+SIMULATION_TEST_F(MutatedRecord, CheckReportsDamagedLinks) {
+  co_await create_file(/*needs_resync=*/false);
+  const std::vector<Link> links{
+      {InodeId{}, "a"}, {InodeId{UINT64_MAX - 1}, "b"}, {file_id, "c"}, {kRootInode, ""}};
+  co_await mutate_inode(
+      [&](Inode& inode) { inode.links.insert(inode.links.end(), links.begin(), links.end()); });
+  EXPECT_THAT(co_await list_violations(),
+              testing::Contains(testing::HasSubstr("is recorded only by inode")).Times(links.size()));
 }
 
 }  // namespace

@@ -64,6 +64,19 @@ SIMULATION_TEST_F(TrashExpiry, PurgeDuringTheExpiryOfADirectoryLeavesNoKey) {
   EXPECT_TRUE(remaining_entries.empty());
 }
 
+SIMULATION_TEST_F(TrashExpiry, ScansSkipAnEntryThatDoesNotDecode) {
+  ConsistencyMonitor::should_abort = false;
+  const ConsistencyMonitor monitor(get_current_domain(), nullptr);
+  for (const char* name : {"a", "b"}) put_record(make_record(name));
+  store.put(make_key(KeyPrefix::kExtended, ExtendedKey::kTrashEntry, kRootInode,
+                     make_trash_position(make_record("a").id)),
+            "\xff");
+  EXPECT_THAT(TrashTable::list_entries(store, kRootInode, {}, {}, 2), testing::SizeIs(1));
+  EXPECT_THAT(TrashTable::list_expiring_entries(store, WallTime::max(), 2), testing::SizeIs(1));
+  EXPECT_THAT(list_inconsistencies(), testing::Contains(testing::HasSubstr("does not decode")));
+  co_return;
+}
+
 SIMULATION_TEST_F(TrashExpiry, ScanErasesTheKeysThatBelongToNoEntry) {
   ConsistencyMonitor::should_abort = false;
   const ConsistencyMonitor monitor(get_current_domain(), nullptr);

@@ -309,7 +309,8 @@ Task<> ShardChecker::check_stored_blobs(const Step& step, bool should_read_blobs
 }
 
 // Checks that the inode of each key of the resync queue or the index of truncated files has that key.
-Task<> ShardChecker::check_index_keys(FileKey prefix) {
+Task<bool> ShardChecker::check_index_keys(FileKey prefix) {
+  bool are_keys_valid = true;
   std::string cursor;
   do {
     co_await state_.shard.wait_for_scan_turn();
@@ -331,14 +332,16 @@ Task<> ShardChecker::check_index_keys(FileKey prefix) {
           inode &&
           (key == make_key(prefix, inode->contents.layout.truncating_session_id, inode_id) ||
            (inode->contents.queue_entry && key == ResyncQueue::make_entry_key(*inode->contents.queue_entry)));
+      are_keys_valid &= is_expected;
       if (!is_expected)
         report_violation("index '{}' has an unreferenced key for inode {}", static_cast<char>(prefix),
                          inode_id);
     }
   } while (!cursor.empty());
+  co_return are_keys_valid;
 }
 
-Task<> ShardChecker::check_totals() {
+Task<> ShardChecker::check_totals(bool is_recount_complete) {
   state_.grants.get_recount() = GrantTable::Recount();
   while (!state_.grants.continue_recount(*BackgroundTransaction(state_.leadership)))
     co_await state_.shard.wait_for_scan_turn();
@@ -359,6 +362,10 @@ Task<> ShardChecker::check_totals() {
     report_violation("field {} of the file counters is {}, and the recount is {}", index + 1, stored_count,
                      boost::pfr::get<index>(counts));
   });
+  if (is_recount_complete && counts != state_.totals.get().counts) {
+    state_.totals.modify().counts = counts;
+    state_.totals.flush(*transaction);
+  }
   const uint64_t live_blob_count = state_.grants.get_recount()->live_blob_count;
   if (live_blob_count != counts.blob_count + counts.pending_deletion_count) {
     report_violation("the grants keep {} blobs, but {} are referenced and {} await deletion", live_blob_count,
@@ -367,6 +374,14 @@ Task<> ShardChecker::check_totals() {
 }
 
 Task<> ShardChecker::run_check(bool should_read_blobs) {
+  const absl::btree_set<InodeId>* quarantined_ids = find_quarantined_inode_ids();
+  const auto is_removed = [this](InodeId inode_id) {
+    const BackgroundTransaction transaction(state_.leadership);
+    return state_.shard.get_inodes().load(*transaction, inode_id).has_error_code(ErrorCode::kStaleHandle);
+  };
+  absl::btree_set<InodeId> removed_ids;  // Those of `quarantined_ids` that are gone before the recount.
+  if (quarantined_ids != nullptr) removed_ids = *quarantined_ids;
+  absl::erase_if(removed_ids, std::not_fn(is_removed));
   state_.totals.get_recount() = FileTotals::Recount();
   for (InodeId next_inode_id{}; next_inode_id != kEndInodeId;) {
     co_await state_.shard.wait_for_scan_turn();
@@ -380,16 +395,15 @@ Task<> ShardChecker::run_check(bool should_read_blobs) {
       co_await check_stored_blobs(chunk_step, should_read_blobs);
     }
   }
-  const absl::btree_set<InodeId>* quarantined_ids = find_quarantined_inode_ids();
+  // The recount omits quarantined files, and the entries of the queue that no file has.
+  bool is_recount_complete = quarantined_ids == nullptr || *quarantined_ids == removed_ids;
   for (const InodeId inode_id : quarantined_ids != nullptr ? *quarantined_ids : absl::btree_set<InodeId>()) {
-    if (!state_.shard.get_inodes()
-             .load(*BackgroundTransaction(state_.leadership), inode_id)
-             .has_error_code(ErrorCode::kStaleHandle))
+    if (!is_removed(inode_id))
       report_violation("inode {} is quarantined, because its records are inconsistent", inode_id);
   }
-  co_await check_index_keys(FileKey::kQueueEntry);
+  is_recount_complete &= co_await check_index_keys(FileKey::kQueueEntry);
   co_await check_index_keys(FileKey::kTruncatedFile);
-  co_await check_totals();
+  co_await check_totals(is_recount_complete);
   state_.totals.get_recount().reset();
   state_.grants.get_recount().reset();
   co_await wait_for_earlier_commits(state_.leadership);

@@ -36,8 +36,9 @@ class ShardChecker {
   void count_chunk(Transaction& transaction, InodeId inode_id, const Chunk& chunk, Step& step);
   void compare_indexes(Transaction& transaction, InodeId first_inode_id, const Step& step);
   Task<> check_stored_blobs(const Step& step, bool should_read_blobs);
-  Task<> check_index_keys(FileKey prefix);
-  Task<> check_totals();
+  Task<bool> check_index_keys(FileKey prefix);
+  // It replaces wrong counters if `is_recount_complete`.
+  Task<> check_totals(bool is_recount_complete);
 
   FileState& state_;
   CheckShardReply reply_;

@@ -56,7 +56,7 @@ void ResyncQueue::set_entry(Transaction& transaction, InodeId inode_id, std::opt
   if (reader.next_position == reader.end_position) {
     reader.next_position = new_entry->position;
     if (reader.buffer.size() < kMaxBufferSize) {
-      reader.buffer.push_back(inode_id);
+      reader.buffer.emplace_back(inode_id, new_entry->position);
       ++reader.next_position;
     }
   }
@@ -76,12 +76,13 @@ void ResyncQueue::fill_buffer(Leadership& leadership, QueueSection section) {
   const uint64_t first_position = std::exchange(reader.next_position, reader.end_position);
   transaction->scan(make_entry_key({section, first_position}), make_entry_key({section, reader.end_position}),
                     [&](std::string_view key, std::string_view value) {
+                      key.remove_prefix(sizeof(FileKey) + sizeof(QueueSection));
+                      const auto position = take_key_component<uint64_t>(key);
                       if (reader.buffer.size() < kMaxBufferSize / 4) {
-                        reader.buffer.push_back(take_key_component<InodeId>(value));
+                        reader.buffer.emplace_back(take_key_component<InodeId>(value), position);
                         return true;
                       }
-                      key.remove_prefix(sizeof(FileKey) + sizeof(QueueSection));
-                      reader.next_position = take_key_component<uint64_t>(key);
+                      reader.next_position = position;
                       return false;
                     });
 }
@@ -130,7 +131,7 @@ std::vector<InodeId> ResyncQueue::scan_all_sections(Transaction& transaction, ui
   return inode_ids;
 }
 
-std::optional<InodeId> ResyncQueue::pop(Leadership& leadership, QueueSection section) {
+std::optional<QueuedFile> ResyncQueue::pop(Leadership& leadership, QueueSection section) {
   const bool is_exposed = section == QueueSection::kExposed;
   if (const auto entry = is_exposed ? prioritized_files_.find(0) : prioritized_files_.upper_bound(0);
       !is_parked(section) && entry != prioritized_files_.end()) {
@@ -138,14 +139,14 @@ std::optional<InodeId> ResyncQueue::pop(Leadership& leadership, QueueSection sec
     const InodeId inode_id = inode_ids.front();
     inode_ids.pop_front();
     if (inode_ids.empty()) prioritized_files_.erase(entry);
-    return inode_id;
+    return QueuedFile{inode_id};
   }
-  std::deque<InodeId>& buffer = readers_[to_integer(section)].buffer;
+  auto& buffer = readers_[to_integer(section)].buffer;
   if (buffer.empty() && has_unread(section)) fill_buffer(leadership, section);
   if (buffer.empty()) return std::nullopt;
-  const InodeId inode_id = buffer.front();
+  const auto [inode_id, position] = buffer.front();
   buffer.pop_front();
-  return inode_id;
+  return QueuedFile{inode_id, QueueEntry{section, position}};
 }
 
 void ResyncQueue::prioritize_file(InodeId inode_id, uint32_t fault_tolerance) {

@@ -26,6 +26,11 @@ inline bool is_pending_at(const InodeContents& contents, uint64_t barrier) {
          (contents.queue_entry->pending_since <= barrier || contents.layout.chunk_counts.degraded > 0);
 }
 
+struct QueuedFile {
+  InodeId inode_id{};
+  std::optional<QueueEntry> entry;  // Where the file was read from the queue, without `pending_since`.
+};
+
 // The durable list of the files that need background work. Each section is read by a cursor, so a scan never
 // crosses the erased keys behind it, and is not scanned at all while its reader keeps up.
 class ResyncQueue {
@@ -51,7 +56,7 @@ class ResyncQueue {
   std::vector<InodeId> scan_all_sections(Transaction& transaction, uint64_t& position, size_t limit) const;
 
   // Returns the next file behind the section's cursor. The file may have left the section since.
-  std::optional<InodeId> pop(Leadership& leadership, QueueSection section);
+  std::optional<QueuedFile> pop(Leadership& leadership, QueueSection section);
   // Makes pop() return a file before the others of its section, the lowest `fault_tolerance` first. This
   // order is bounded and only in memory. Without it, the file still has its position.
   void prioritize_file(InodeId inode_id, uint32_t fault_tolerance);
@@ -70,7 +75,7 @@ class ResyncQueue {
 
  private:
   struct Reader {
-    std::deque<InodeId> buffer;
+    std::deque<std::pair<InodeId, uint64_t>> buffer;  // With their positions.
     uint64_t next_position = 0;
     uint64_t end_position = 0;  // The stored entries from `next_position` up to here are unread.
   };

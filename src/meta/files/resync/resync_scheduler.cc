@@ -147,8 +147,8 @@ std::optional<ResyncScheduler::NextFile> ResyncScheduler::pop_file() {
   for (size_t offset = 0; offset < kQueueSectionCount; ++offset) {
     const auto section = static_cast<QueueSection>((first_section + offset) % kQueueSectionCount);
     if (is_paced && !is_parked(section)) continue;
-    if (const std::optional<InodeId> inode_id = state_.queue.pop(state_.leadership, section)) {
-      return NextFile{*inode_id, is_parked(section)};
+    if (const std::optional<QueuedFile> file = state_.queue.pop(state_.leadership, section)) {
+      return NextFile{file->inode_id, is_parked(section), file->entry};
     }
   }
   return std::nullopt;
@@ -176,7 +176,8 @@ Task<> ResyncScheduler::dispatch_files() {
       const std::optional<NextFile> file = pop_file();
       if (!file) break;
       if (!file->is_expedited && state_.claims.postpone_file(file->inode_id)) continue;
-      if (!jobs_.contains(file->inode_id)) job_tasks_.spawn(run_job(file->inode_id, file->is_expedited));
+      if (!jobs_.contains(file->inode_id))
+        job_tasks_.spawn(run_job(file->inode_id, file->is_expedited, file->entry));
     }
     if (started_count > 0) {
       co_await state_.leadership.yield_to_requests();
@@ -256,6 +257,26 @@ void ResyncScheduler::park_quarantined_file(InodeId inode_id) {
   state_.shard.get_inodes().store_layout(*transaction, *inode);
 }
 
+// Parks `entry` if its inode does not load, and erases it once that inode is removed. The damaged record
+// keeps its former entry.
+void ResyncScheduler::settle_entry_without_inode(InodeId inode_id, std::optional<QueueEntry> entry) {
+  const BackgroundTransaction transaction(state_.leadership);
+  if (!entry || transaction->get(ResyncQueue::make_entry_key(*entry)) != make_key(inode_id)) return;
+  const Result<Inode> inode = state_.shard.get_inodes().load(*transaction, inode_id);
+  const bool is_damaged = inode.has_error_code(ErrorCode::kCorrupt);
+  if (inode || (is_damaged && entry->section == QueueSection::kLost)) return;
+  InodeContents contents{.queue_entry = entry};
+  const FileCounts old_counts = count_file(contents, /*has_name=*/true);
+  // A `pending_since` of zero counts in all barriers, as does an entry from before the term.
+  state_.queue.set_entry(*transaction, inode_id, contents.queue_entry,
+                         is_damaged
+                             ? std::optional(QueueEntry{QueueSection::kLost, state_.queue.take_timestamp()})
+                             : std::nullopt);
+  FileCounts change = count_file(contents, /*has_name=*/true);
+  add_file_counts(change, old_counts, -1);
+  state_.totals.add_counts(inode_id, change);
+}
+
 // Returns true if the job goes on.
 bool ResyncScheduler::end_pass(Job& job, const PassContext& pass, const PassResult& result) {
   const BackgroundTransaction transaction(state_.leadership);
@@ -301,7 +322,7 @@ bool ResyncScheduler::end_pass(Job& job, const PassContext& pass, const PassResu
   return should_continue && inode->contents.queue_entry;
 }
 
-Task<> ResyncScheduler::run_job(InodeId inode_id, bool is_expedited) {
+Task<> ResyncScheduler::run_job(InodeId inode_id, bool is_expedited, std::optional<QueueEntry> popped_entry) {
   Job job(*this, inode_id);
   if (is_expedited) job.expedited_before = state_.queue.take_timestamp();
   const auto [recent_inode_id, recent_time] = get_recent_pass(inode_id);
@@ -312,6 +333,7 @@ Task<> ResyncScheduler::run_job(InodeId inode_id, bool is_expedited) {
   while (true) {
     co_await fold_overfull_chunks(inode_id);
     std::optional<Inode> inode = co_await pass_runner_.finish_sweeps(inode_id);
+    if (!inode) settle_entry_without_inode(inode_id, popped_entry);
     if (!inode || !inode->contents.queue_entry) break;
     if (!is_expedited && !job.last_generation) {
       state_.pacer.record_queue_age(state_.queue.get_age(inode->contents.queue_entry->position));

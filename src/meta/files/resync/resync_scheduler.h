@@ -35,6 +35,7 @@ class ResyncScheduler {
   struct NextFile {
     InodeId inode_id{};
     bool is_expedited = false;
+    std::optional<QueueEntry> entry;  // See QueuedFile.
   };
   struct RetryTimer {
     Duration delay{};
@@ -48,10 +49,11 @@ class ResyncScheduler {
   bool has_unread_parked_files() const;
   bool has_waiting_files() const;
 
-  Task<> run_job(InodeId inode_id, bool is_expedited);
+  Task<> run_job(InodeId inode_id, bool is_expedited, std::optional<QueueEntry> popped_entry);
   PassContext begin_pass(Job& job, const Inode& inode);
   Task<> fold_overfull_chunks(InodeId inode_id);
   void park_quarantined_file(InodeId inode_id);
+  void settle_entry_without_inode(InodeId inode_id, std::optional<QueueEntry> entry);
   bool end_pass(Job& job, const PassContext& pass, const PassResult& result);
   void record_parked_file(InodeId inode_id, const ChunkFailure& failure);
   std::pair<InodeId, TimePoint>& get_recent_pass(InodeId inode_id);

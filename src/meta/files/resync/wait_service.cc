@@ -51,7 +51,10 @@ WaitForShardReply WaitService::assess_wait(const WaitForShardRequest& request) {
   if (lengths == nullptr) return reply;
   const auto get_length = [&](QueueSection section) { return (*lengths)[to_integer(section)]; };
   if (request.is_repair_only) {
-    reply.pending_file_count = counts.repairing_file_count;
+    // A file with a damaged inode leaves the runnable sections without a change of the first counter.
+    reply.pending_file_count =
+        std::min(counts.repairing_file_count,
+                 counts.exposed_queue_length + counts.redundant_queue_length + counts.retrying_file_count);
     reply.unplaceable_file_count = counts.unplaceable_repair_file_count;
   } else {
     reply.pending_file_count = get_length(QueueSection::kExposed) + get_length(QueueSection::kRedundant) +
