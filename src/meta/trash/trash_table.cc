@@ -439,8 +439,8 @@ std::vector<TrashRecord> TrashTable::list_expiring_entries(Transaction& transact
     });
     begin_key = records.size() + expiry_keys.size() < limit ? end_key : expiry_keys.back() + '\0';
     for (const std::string& key : expiry_keys) {
-      auto record = decode_entry(
-          transaction.get(make_key(KeyPrefix::kExtended, ExtendedKey::kTrashEntry, key.substr(end_key.size()))));
+      auto record = decode_entry(transaction.get(
+          make_key(KeyPrefix::kExtended, ExtendedKey::kTrashEntry, key.substr(end_key.size()))));
       if (record && make_expiry_key(*record) == key) {
         records.push_back(std::move(*record));
         continue;

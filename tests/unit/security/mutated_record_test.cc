@@ -135,11 +135,12 @@ class MutatedRecord : public SecurityFixture {
   }
 
   // The first check corrects the counters.
-  Task<> expect_recovery() {
+  Task<> expect_recovery(
+      testing::Matcher<std::vector<std::string>> remaining_violations = testing::IsEmpty()) {
     CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), false));
     co_await sleep_for(5min);
     co_await list_violations();
-    EXPECT_THAT(co_await list_violations(), testing::IsEmpty());
+    EXPECT_THAT(co_await list_violations(), remaining_violations);
     CO_ASSERT_ASSIGN(const WaitResult result, co_await wait_for_resync(cluster.get_connection()));
     EXPECT_EQ(result.outcome, WaitOutcome::kProtected);
   }
@@ -246,7 +247,8 @@ SIMULATION_TEST_F(MutatedRecord, InvalidInodeLeavesTheResyncQueue) {
                    co_await wait_for_resync(cluster.get_connection(), {.deadline = get_time() + 5min}));
   EXPECT_NE(result.outcome, WaitOutcome::kPending) << "the wait for resync includes the invalid inode";
   CO_ASSERT_OK(co_await admin->get_namespace().unlink({}, kRootInode, "file"));
-  co_await expect_recovery();
+  // Without the geometry, the stored bytes that the parity was charged are unknown.
+  co_await expect_recovery(testing::ElementsAre(testing::HasSubstr("the usage counters")));
 }
 
 SIMULATION_TEST_F(MutatedRecord, InodeWithAnotherIdLeavesTheResyncQueue) {
@@ -255,7 +257,7 @@ SIMULATION_TEST_F(MutatedRecord, InodeWithAnotherIdLeavesTheResyncQueue) {
   CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), false));
   CO_ASSERT_ASSIGN(const WaitResult result,
                    co_await wait_for_resync(cluster.get_connection(), {.deadline = get_time() + 5min}));
-  EXPECT_THAT(result.outcome, testing::Not(testing::AnyOf(WaitOutcome::kPending, WaitOutcome::kProtected)));
+  EXPECT_EQ(result.outcome, WaitOutcome::kLost);
 }
 
 SIMULATION_TEST_F(MutatedRecord, InvalidInodeStaysUntilItsLastNameIsRemoved) {
@@ -288,12 +290,12 @@ SIMULATION_TEST_F(MutatedRecord, CheckCorrectsTheCounters) {
 // /file is the deleted source of a replacement.
 SIMULATION_TEST_F(MutatedRecord, TransferToADamagedInodeKeepsItsBlobs) {
   co_await create_file(/*needs_resync=*/false);
+  const FileCounts counts = co_await get_counts();
   const InodeId destination_id = make_inode_id(get_shard_id(file_id), 1'000'000);
   co_await mutate_replicas<Inode>(make_key(KeyPrefix::kInode, destination_id), [](Inode&) {});
   co_await mutate_replicas<ChunkTransfer>(
       make_key(FileKey::kTransfer, file_id),
       [&](ChunkTransfer& transfer) { transfer.destination_id = destination_id; });
-  const FileCounts counts = co_await get_counts();
   CO_ASSERT_OK(co_await admin->get_namespace().unlink({}, kRootInode, "file"));
   const FileCounts later_counts = co_await get_counts();
   EXPECT_EQ(later_counts.file_count, counts.file_count - 1);

@@ -1,6 +1,7 @@
 #include "meta/files/mirrors/transfer_runner.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/simulation_hooks.h"
 #include "meta/files/file_edit.h"
@@ -9,6 +10,8 @@
 
 namespace ridge {
 namespace {
+
+constexpr Duration kStalledTransferInterval = 1s;
 
 // `next_index` is the position in a deleted source. Returns false if the transfer has ended, or if its source
 // is quarantined and not deleted.
@@ -29,8 +32,13 @@ Task<> run_transfers(FileState& state) {
     std::map<InodeId, ChunkIndex> next_indexes;
     for (const auto& [source_id, transfer] : state.transfers.get_transfers())
       next_indexes[source_id] = old_indexes[source_id];
+    bool is_stalled = true;
     for (auto& [source_id, next_index] : next_indexes)
-      co_await advance_transfer(state, source_id, next_index);
+      is_stalled &= !co_await advance_transfer(state, source_id, next_index);
+    // The transfer of a quarantined source continues after its removal.
+    if (is_stalled && std::ranges::equal(next_indexes | std::views::keys,
+                                         state.transfers.get_transfers() | std::views::keys))
+      co_await state.transfers.get_change_condition().wait_for(kStalledTransferInterval);
     old_indexes = std::move(next_indexes);
     co_await sleep_for(state.options.transfer_step_interval);
   }

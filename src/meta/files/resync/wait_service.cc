@@ -78,6 +78,16 @@ WaitForShardReply WaitService::assess_wait(const WaitForShardRequest& request) {
   return reply;
 }
 
+uint64_t WaitService::count_quarantined_files() {
+  const absl::btree_set<InodeId>* inode_ids = find_quarantined_inode_ids();
+  if (inode_ids == nullptr) return 0;
+  // A load can add to the set.
+  return std::ranges::count_if(absl::btree_set<InodeId>(*inode_ids), [this](InodeId inode_id) {
+    const BackgroundTransaction transaction(state_.leadership);
+    return !state_.shard.get_inodes().load(*transaction, inode_id).has_error_code(ErrorCode::kStaleHandle);
+  });
+}
+
 Task<uint64_t> WaitService::count_merely_unsaved_files(bool is_repair_only) {
   absl::flat_hash_set<InodeId> inode_ids;  // A retry moves a file to the end of the section.
   for (uint64_t position = 0;;) {
@@ -134,6 +144,11 @@ Task<Result<WaitForShardReply>> WaitService::wait_for_shard(const Identity& /*id
     reply.lost_file_count -= std::min(reply.lost_file_count, unsaved_count);
     reply.failed_save_file_count += unsaved_count;
   }
+  // The quarantined files that needed resync are parked as lost, but their layouts do not say so.
+  if (const uint64_t parked_count = state_.totals.get().counts.lost_queue_length;
+      reply.is_finished && !request.is_repair_only && !request.is_for_maintenance && parked_count > 0)
+    reply.lost_file_count =
+        std::max(reply.lost_file_count, std::min(parked_count, count_quarantined_files()));
   if (reply.is_finished) co_await wait_for_earlier_commits(state_.leadership);
   co_return reply;
 }

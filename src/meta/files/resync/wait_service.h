@@ -15,6 +15,7 @@ class WaitService {
 
  private:
   WaitForShardReply assess_wait(const WaitForShardRequest& request);
+  uint64_t count_quarantined_files();
   // Counts the lost files that WaitOptions::is_for_maintenance excludes, up to the first other one.
   Task<uint64_t> count_merely_unsaved_files(bool is_repair_only);
   // Looks for what the file's stored flags do not show: a current blob that is lost, or targets that are down
