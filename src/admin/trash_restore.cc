@@ -28,14 +28,6 @@ struct TrashSource {
 
 using TrashSources = std::vector<TrashSource>;
 
-// Orders by name, and then newest first. Deletion times are comparable only within one shard.
-bool is_ordered_before(const TrashListing& left, const TrashListing& right) {
-  if (left.id.link.name != right.id.link.name ||
-      get_shard_id(left.id.link.directory_id) == get_shard_id(right.id.link.directory_id))
-    return left.position < right.position;
-  return left.get_removal_time() > right.get_removal_time();
-}
-
 class TrashRestorer {
  public:
   explicit TrashRestorer(TrashReader& reader) : reader_(reader) {}
@@ -133,7 +125,8 @@ class TrashRestorer {
       while (source.entries.empty() && !source.request.first_position.empty())
         RIDGE_CO_TRY(co_await read_page(source));
       if (source.entries.empty()) continue;
-      if (first == nullptr || is_ordered_before(source.entries.back(), first->entries.back()))
+      // A directory dates its removals after those of its predecessor, also on another shard.
+      if (first == nullptr || source.entries.back().position < first->entries.back().position)
         first = &source;
     }
     co_return first;

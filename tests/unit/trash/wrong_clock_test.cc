@@ -163,6 +163,26 @@ SIMULATION_TEST_F(WrongClock, RestoreTakesTheNewestVersionFromDirectoriesOnDiffe
   EXPECT_EQ(contents.data.to_string(), "ccc");
 }
 
+SIMULATION_TEST_F(WrongClock, RestoreTakesTheVersionThatWasRemovedUnderAClockThatWasBehind) {
+  CO_ASSERT_OK(co_await start());
+  NamespaceClient& names = client->get_namespace();
+  CO_ASSERT_ASSIGN(const InodeReply first, co_await names.make_directory({}, kRootInode, "directory", 0755));
+  InodeId directory_id = first.attributes.inode_id;
+  co_await create_and_remove_file("old", directory_id);
+  jump_wall_clocks(-1h);
+  while (get_shard_id(directory_id) == get_shard_id(first.attributes.inode_id)) {
+    CO_ASSERT_OK(co_await names.remove_directory({}, kRootInode, "directory"));
+    CO_ASSERT_ASSIGN(const InodeReply next, co_await names.make_directory({}, kRootInode, "directory", 0755));
+    directory_id = next.attributes.inode_id;
+  }
+  co_await create_and_remove_file("new", directory_id);
+  jump_wall_clocks(1h);
+  CO_ASSERT_OK(co_await walk_trash(*client, "/directory/file",
+                                   {.action = TrashAction::kRestore, .report_result = expect_success}));
+  CO_ASSERT_ASSIGN(const FileContents contents, co_await client->get_file({}, "/directory/file"));
+  EXPECT_EQ(contents.data.to_string(), "new");
+}
+
 SIMULATION_TEST_F(WrongClock, SuccessorOfADirectoryDatesItsRemovalsLater) {
   CO_ASSERT_OK(co_await start());
   NamespaceClient& names = client->get_namespace();
