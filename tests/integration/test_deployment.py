@@ -1,13 +1,16 @@
 """The rolling restart of docs/deployment.md, and the errors of a node that cannot start."""
 
 import contextlib
+import json
 import os
 import pty
+import re
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 from harness import COMMAND_TIMEOUT_S, Cluster, run_ridge, wait_until
+from known_issues import check_outcome, mark_known_issue
 
 
 def test_rolling_restart_keeps_files_available(start_cluster: Callable[..., Cluster]) -> None:
@@ -109,3 +112,36 @@ def test_start_errors_name_their_cause(start_cluster: Callable[..., Cluster], tm
     version_field = b"metadata node\x10"
     identity_path.write_bytes(identity_path.read_bytes().replace(version_field + b"\5", version_field + b"c"))
     check_error(meta, directory, b"has format version 99")
+
+
+@mark_known_issue("the removal of an entry of `meta` changes the default names of the later nodes")
+@pytest.mark.parametrize("has_empty_disk", [False, True])
+def test_default_names_survive_the_removal_of_a_meta_entry(start_cluster, tmp_path, has_empty_disk):
+    cluster = start_cluster(storage_count=1, meta_count=4, has_trash=True)
+    addresses = {node["name"]: node["address"] for node in cluster.run_json("metadata", "list")}
+    config_path = cluster.directory / "node.toml"
+
+    def start_without_name(name: str) -> None:
+        """Starts the node as the packaged service does, with `addresses` as the setting `meta`."""
+        setting = f"meta = {json.dumps(list(addresses.values()))}"
+        unnamed_path = config_path.with_name("unnamed.toml")
+        unnamed_path.write_text(re.sub(r"(?m)^meta = .*$", setting, config_path.read_text()))
+        log_path = tmp_path / f"{name}.log"
+        with log_path.open("w") as log:
+            process = cluster.spawn("meta", "--config", unnamed_path, "--address", addresses[name],
+                                    "--data", cluster.directory / name, stderr=log)
+        wait_until(lambda: process.poll() is not None or " serves " in log_path.read_text(),
+                   f"{name} has exited or registered")
+        check_outcome(process.poll(), None)
+        cluster.run("metadata", "wait")
+        nodes = cluster.run_json("metadata", "list")
+        assert {node["name"]: node["address"] for node in nodes if node["state"] != "removed"} == addresses
+        assert {replica["node"] for replica in cluster.run_json("metadata", "replicas")} == addresses.keys()
+
+    cluster.run("metadata", "remove", "meta-0")
+    cluster.run_local("kill", "meta-0")
+    free_address = addresses.pop("meta-0")
+    cluster.run_local("wipe" if has_empty_disk else "kill", "meta-3")
+    start_without_name("meta-3")
+    addresses["meta-4"] = free_address
+    start_without_name("meta-4")
