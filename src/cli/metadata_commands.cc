@@ -47,11 +47,13 @@ Task<Result<ExitCode>> run_metadata_list(ClusterContext context) {
   co_return ExitCode::kSuccess;
 }
 
-Task<Status> wait_for_metadata_health(ClusterConnection& connection, TimePoint deadline) {
+Task<Status> wait_for_metadata_health(ClusterConnection& connection, TimePoint deadline,
+                                      std::vector<Address> configured_addresses = {}) {
   std::string cause;
   const ProgressLine progress([&] { return escape_for_terminal(cause); });
   while (true) {
-    const Status health = co_await check_metadata_health(connection);
+    Status health = co_await check_joining_nodes(connection, configured_addresses);
+    if (health) health = co_await check_metadata_health(connection);
     if (health || health.has_error_code(ErrorCode::kPermissionDenied)) co_return health;
     cause = health.error().message;
     if (get_time() >= deadline) co_return make_error(ErrorCode::kTimeout, "timeout: {}", cause);
@@ -60,7 +62,8 @@ Task<Status> wait_for_metadata_health(ClusterConnection& connection, TimePoint d
 }
 
 Task<Result<ExitCode>> run_metadata_wait(ClusterContext context) {
-  RIDGE_CO_TRY(co_await wait_for_metadata_health(context.session.get_connection(), context.deadline));
+  RIDGE_CO_TRY(co_await wait_for_metadata_health(context.session.get_connection(), context.deadline,
+                                                 context.session.get_meta_addresses()));
   if (context.is_json) context.output.write_json({{"result", "ok"}});
   co_return ExitCode::kSuccess;
 }

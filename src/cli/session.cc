@@ -80,6 +80,7 @@ Session::Session(std::unique_ptr<MountChannel> channel, std::unique_ptr<Client> 
                  const ConnectionOptions& options)
     : channel_(std::move(channel)),
       client_(std::move(client)),
+      meta_addresses_(options.meta_addresses),
       connect_timeout_(options.connect_timeout),
       credentials_(get_command_credentials(options.key.identity)),
       file_admin_(client_->get_shard_caller(), credentials_) {}

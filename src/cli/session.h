@@ -38,6 +38,8 @@ class Session {
   FileAdmin& get_file_admin() { return file_admin_; }
   const Credentials& get_credentials() const { return credentials_; }
 
+  const std::vector<Address>& get_meta_addresses() const { return meta_addresses_; }
+
   // Succeeds if the root group answers within the connect timeout.
   Task<Status> check_reachability();
 
@@ -47,6 +49,7 @@ class Session {
 
   std::unique_ptr<MountChannel> channel_;  // Null with a key.
   std::unique_ptr<Client> client_;
+  std::vector<Address> meta_addresses_;
   Duration connect_timeout_;
   Credentials credentials_;
   FileAdmin file_admin_;

@@ -84,6 +84,29 @@ Task<Status> check_metadata_health(ClusterConnection& connection) {
   co_return {};
 }
 
+Task<Status> check_joining_nodes(ClusterConnection& connection, std::vector<Address> addresses) {
+  const std::shared_ptr<const ClusterMap> map = connection.get_map();
+  std::erase_if(addresses, [&](const Address& address) {
+    return std::ranges::any_of(map->meta_nodes, [&](const MetaNodeInfo& node) {
+      return node.address == address && !node.is_removed;
+    });
+  });
+  std::vector<Task<Result<GetReplicaStatusReply>>> calls;
+  calls.reserve(addresses.size());
+  for (const Address& address : addresses) {
+    calls.push_back(
+        connection.get_rpc_client().call(address, kNodeRoute, GetReplicaStatusRequest{}, {.timeout = 2s}));
+  }
+  const std::vector<Result<GetReplicaStatusReply>> replies = co_await when_all(std::move(calls));
+  for (size_t index = 0; index < replies.size(); ++index) {
+    // Such a node has no service at kNodeRoute.
+    if (!replies[index].has_error_code(ErrorCode::kNotLeader)) continue;
+    co_return make_error(ErrorCode::kBusy, "the metadata node at {} has not joined yet",
+                         format_address(addresses[index]));
+  }
+  co_return {};
+}
+
 Task<Status> check_storage_health(ClusterConnection& connection, std::vector<std::string> server_names,
                                   uint32_t target_count) {
   RIDGE_CO_ASSIGN(

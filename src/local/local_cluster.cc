@@ -255,7 +255,10 @@ Status LocalCluster::wait_until_serving(std::vector<RunningNode>& watched_nodes,
                        .should_check_metadata = should_check_metadata,
                        .timeout = timeout};
   for (const LocalNode* node : nodes) {
-    if (node->role != NodeRole::kStorage) continue;
+    if (node->role == NodeRole::kMeta) {
+      check.meta_names.push_back(node->name);
+      continue;
+    }
     const bool is_started = std::ranges::find(watched_nodes, node, &RunningNode::node) != watched_nodes.end();
     (is_started ? check.storage_names : check.running_storage_names).push_back(node->name);
   }

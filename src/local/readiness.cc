@@ -31,7 +31,13 @@ Task<Status> check_health(const ReadinessCheck& check, const ConnectionOptions& 
   if (connection == nullptr) {
     RIDGE_CO_ASSIGN(connection, co_await ClusterConnection::connect(options));
   }
-  if (check.should_check_metadata) RIDGE_CO_TRY(co_await check_metadata_health(*connection));
+  if (check.should_check_metadata) {
+    for (const std::string& name : check.meta_names) {
+      if (std::ranges::count(connection->get_map()->meta_nodes, name, &MetaNodeInfo::name) == 0)
+        co_return make_error(ErrorCode::kBusy, "{} has not joined yet", name);
+    }
+    RIDGE_CO_TRY(co_await check_metadata_health(*connection));
+  }
   RIDGE_CO_TRY(co_await check_storage_health(*connection, check.storage_names, check.targets_per_server));
   if (check.running_storage_names.empty()) co_return {};
   co_return co_await check_storage_health(*connection, list_running_servers(check, *connection->get_map()));

@@ -15,7 +15,8 @@ struct ReadinessCheck {
   uint32_t targets_per_server = 1;
   // These must be up too, unless an operator declared them failed.
   std::vector<std::string> running_storage_names;
-  bool should_check_metadata = true;  // Every group has a leader, and all of its replicas have caught up.
+  bool should_check_metadata = true;    // Every group has a leader, and all of its replicas have caught up.
+  std::vector<std::string> meta_names;  // With `should_check_metadata`, these must have joined.
   Duration timeout{};
   // Called repeatedly. An error ends the wait.
   std::function<Status()> check_processes;
