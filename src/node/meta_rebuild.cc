@@ -1,5 +1,7 @@
 #include "node/meta_rebuild.h"
 
+#include <ranges>
+
 #include "base/simulation_hooks.h"
 #include "node/server_connection.h"
 #include "protocol/session_messages.h"
@@ -75,9 +77,16 @@ Task<Status> discard_data(const MetaNodeOptions& options, uint32_t thread_index,
   co_return co_await file_system.sync_directory(thread_directory);
 }
 
-Task<Status> check_log(std::string directory) {
-  RIDGE_CO_TRY(co_await LogFile(std::move(directory)).replay({}));
-  co_return {};
+// Verifies the log, and returns whether one of its groups has several voters.
+Task<Result<bool>> check_log(std::string directory) {
+  RIDGE_CO_ASSIGN(const auto logs, co_await LogFile(std::move(directory)).replay({}));
+  co_return std::ranges::any_of(logs | std::views::values, [](const raft::LogRecord& log) {
+    size_t voter_count = log.previous_configuration ? log.previous_configuration->voters.size() : 0;
+    for (const raft::Entry& entry : log.entries) {
+      if (entry.configuration) voter_count = entry.configuration->voters.size();
+    }
+    return voter_count > 1;
+  });
 }
 
 Task<Result<bool>> try_replace_data(const MetaNodeOptions& options, uint32_t thread_index) {
@@ -89,26 +98,28 @@ Task<Result<bool>> try_replace_data(const MetaNodeOptions& options, uint32_t thr
   const Result<std::string> reason = co_await read_whole_file(marker_path);
   if (reason.has_error_code(ErrorCode::kNotFound)) co_return has_damaged_store;
   RIDGE_CO_TRY(reason);
+  const std::string log_directory = get_log_directory(options, thread_index);
+  const Result<bool> has_other_voters = co_await repeat_failed_read([&] { return check_log(log_directory); });
+  if (!has_other_voters.has_error_code(ErrorCode::kCorrupt)) RIDGE_CO_TRY(has_other_voters);
   const std::vector<Address>& addresses = options.node.meta_addresses;
-  if (std::ranges::count(addresses, options.node.address) == std::ssize(addresses)) {
+  if (!(has_other_voters && *has_other_voters) &&
+      std::ranges::count(addresses, options.node.address) == std::ssize(addresses)) {
     co_return make_error(
         ErrorCode::kCorrupt,
-        "{}; no other metadata node is configured, so restore a backup, or remove {} to try this data again",
+        "{}; no other metadata node is configured, so restore a backup, or remove {} to try this data again; "
+        "if the cluster has other metadata nodes, add one to `meta` instead",
         *reason, marker_path);
   }
   const std::string directory = get_thread_directory(options, thread_index);
   const std::string store_directory = get_store_directory(options, thread_index);
-  const std::string log_directory = get_log_directory(options, thread_index);
   spdlog::warn("{} is damaged, and is rebuilt once each of its groups has a leader on another node",
                directory);
-  const Status logs = co_await repeat_failed_read([&] { return check_log(log_directory); });
-  if (logs.has_error_code(ErrorCode::kCorrupt)) {
+  if (!has_other_voters) {
     TaskGroup tasks;
     tasks.spawn(announce_lost_log(options, thread_index));
     RIDGE_CO_TRY(co_await discard_data(options, thread_index, {store_directory, log_directory}, marker_path));
     co_return has_damaged_store;
   }
-  RIDGE_CO_TRY(logs);
   RIDGE_RECORD_BRANCH("damaged store replaced beside its log");
   RIDGE_CO_TRY(co_await empty_directory(
       store_directory, has_damaged_store ? "" : get_damaged_store_directory(options, thread_index)));

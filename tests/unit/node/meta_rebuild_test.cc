@@ -60,6 +60,18 @@ SIMULATION_TEST_F(MetaRebuild, LogBesideADamagedStoreSuppliesTheEntryThatAnOldDi
   co_await expect_recovery();
 }
 
+SIMULATION_TEST_F(MetaRebuild, FirstNodeRebuildsItsStoreFromNodesThatJoinedLater) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 1}));
+  CO_ASSERT_OK(co_await call_root(SetResyncPausedRequest{true}));
+  for (const char* name : {"meta-1", "meta-2"}) cluster->start_node(name);
+  co_await sleep_for(20s);
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  cluster->get_host("meta-0").crash();
+  corrupt_store("meta-0");
+  cluster->start_node("meta-0");
+  co_await expect_recovery();
+}
+
 SIMULATION_TEST_F(MetaRebuild, DamagedStoresStayAndServeNothingWithoutAnIntactOne) {
   CO_ASSERT_OK(co_await start_cluster());
   crash_meta_nodes();
