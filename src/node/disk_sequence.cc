@@ -5,7 +5,9 @@
 
 #include <algorithm>
 
+#include "base/format_version.h"
 #include "base/simulation_hooks.h"
+#include "cluster/leader_locator.h"
 #include "node/meta_directory.h"
 #include "node/server_connection.h"
 #include "runtime/checksummed_file.h"
@@ -28,23 +30,39 @@ constexpr size_t kMaxFormerWitnessCount = 4 * kWitnessCount;
 constexpr uint32_t kFormerWitnessReplyCount = 5;
 constexpr CallOptions kCallOptions{.timeout = 2s};
 
+WitnessAddress make_witness_address(const ClusterMap& map, const TargetInfo& target) {
+  WitnessAddress witness{target.id, target.address};
+  if (!is_feature_enabled(Feature::kFormatVersion6, map.format_version)) return witness;
+  for (const TargetInfo& other : map.targets) {
+    if (other.server_id == target.server_id && other.address != target.address)
+      add_unique_address(witness.other_addresses, other.address);
+  }
+  return witness;
+}
+
 }  // namespace
 
 std::vector<WitnessAddress> select_witnesses(const ClusterMap& map) {
   absl::btree_set<ServerId> server_ids;
   absl::btree_map<DomainId, size_t> server_counts;
   absl::btree_multimap<size_t, const TargetInfo*> targets_by_index_in_domain;
-  for (const bool is_draining : {false, true}) {
-    const size_t first_index = is_draining ? map.targets.size() : 0;
+  // The storage servers may lose power long before the metadata nodes do. No witness learns of the disks that
+  // are written meanwhile, so the server that ran longest is no better than the others.
+  const bool may_use_failed = std::ranges::count(map.targets, TargetState::kUp, &TargetInfo::state) == 0;
+  const auto get_rank = [](const TargetInfo& target) -> size_t {
+    return target.state == TargetState::kFailed ? 2 : target.is_draining;
+  };
+  for (size_t rank = 0; rank <= (may_use_failed ? 2 : 1); ++rank) {
     for (const TargetInfo& target : map.targets) {
-      if (target.state != TargetState::kFailed && target.is_draining == is_draining &&
-          server_ids.insert(target.server_id).second)
-        targets_by_index_in_domain.emplace(first_index + server_counts[target.domain_id]++, &target);
+      if (get_rank(target) != rank || target.is_declared_lost || !server_ids.insert(target.server_id).second)
+        continue;
+      targets_by_index_in_domain.emplace(rank * map.targets.size() + server_counts[target.domain_id]++,
+                                         &target);
     }
   }
   std::vector<WitnessAddress> witnesses;
   for (const auto& [index, target] : targets_by_index_in_domain) {
-    if (witnesses.size() < kWitnessCount) witnesses.push_back({target->id, target->address});
+    if (witnesses.size() < kWitnessCount) witnesses.push_back(make_witness_address(map, *target));
   }
   return witnesses;
 }
@@ -176,7 +194,6 @@ const std::vector<WitnessAddress>& DiskSequence::get_witnesses() {
   selected_witnesses_.clear();
   if (std::ranges::count(map.meta_nodes, false, &MetaNodeInfo::is_removed) >= kMinMetaNodeCount) {
     selected_witnesses_ = select_witnesses(map);
-    // The storage servers may lose power long before the metadata nodes do.
     if (selected_witnesses_.empty()) selected_witnesses_ = record_.witnesses;
   }
   return selected_witnesses_;
@@ -240,6 +257,10 @@ Task<Result<DiskSequence::Reply>> DiskSequence::call_witness(WitnessAddress witn
                                                              RecordDiskSequenceRequest request) {
   Result<Reply> reply =
       co_await client_.call(witness.address, get_witness_route(witness.target_id), request, kCallOptions);
+  for (const Address& address : witness.other_addresses) {
+    if (!reply.has_error_code(ErrorCode::kNotLeader)) break;  // The error of a thread without that target.
+    reply = co_await client_.call(address, get_witness_route(witness.target_id), request, kCallOptions);
+  }
   if (reply) witnessed_sequence_ = std::max(witnessed_sequence_, reply->sequence);
   co_return reply;
 }

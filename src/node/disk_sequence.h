@@ -15,12 +15,15 @@ namespace ridge {
 struct WitnessAddress {
   TargetId target_id{};
   Address address;
+  // Since format version 6. The server's other threads, one of which has the disk after a reorder.
+  std::vector<Address> other_addresses;
 
   bool operator==(const WitnessAddress&) const = default;
 };
 
 // Returns up to nine targets that are not failed, on different servers and in as many failure domains as
-// possible. Draining ones are the last choice.
+// possible. Draining ones are the last choice. While no target is up, failed ones that may return follow
+// them.
 std::vector<WitnessAddress> select_witnesses(const ClusterMap& map);
 
 // Lets a metadata thread prove after a restart that its disk is not old. It raises a number on that disk

@@ -6,7 +6,6 @@ import time
 
 import pytest
 from harness import wait_until
-from known_issues import check_outcome, mark_known_issue
 
 SHARD_SHIFT = 54
 GROUP_COUNT = 9
@@ -117,7 +116,6 @@ def test_witnesses_confirm_logs_after_a_second_power_cut(start_cluster):
 
 
 @pytest.mark.slow
-@mark_known_issue("a witness whose disk returns in another directory of its server does not answer")
 def test_witnesses_answer_after_a_reorder_of_their_disks(start_cluster):
     cluster = start_cluster("--targets", 2, "--failure-delay", "10m", storage_count=3, meta_count=5,
                             has_trash=True)
@@ -132,11 +130,10 @@ def test_witnesses_answer_after_a_reorder_of_their_disks(start_cluster):
         for source, destination in ("02", "10", "21"):
             (server_directory / f"target-{source}").rename(server_directory / f"target-{destination}")
     restart_without(cluster, ["meta-4"])
-    check_outcome(wait_for_leaders(cluster, 70), True)
+    assert wait_for_leaders(cluster, 70)
 
 
 @pytest.mark.slow
-@mark_known_issue("the witnesses shrink to the storage server that failed last")
 def test_witnesses_survive_servers_that_fail_one_after_another(start_cluster):
     cluster = start_cluster("--failure-delay", "1s", storage_count=3, meta_count=5, has_trash=True)
     for failed_count, name in enumerate(["storage-0", "storage-1", "storage-2"], 1):
@@ -145,4 +142,4 @@ def test_witnesses_survive_servers_that_fail_one_after_another(start_cluster):
         wait_until(lambda: [row["state"] for row in cluster.run_json("server", "list")].count("failed")
                    == failed_count, f"{name} has failed")
     restart_without(cluster, ["meta-4", "storage-2"])
-    check_outcome(wait_for_leaders(cluster, 70), True)
+    assert wait_for_leaders(cluster, 70)

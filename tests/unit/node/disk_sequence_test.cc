@@ -27,6 +27,17 @@ TEST(Witnesses, AreUsableTargetsOfDifferentServersAndDomains) {
   EXPECT_THAT(select_witness_ids(map), testing::ElementsAre(2, 7, 15, 19, 3, 9, 17, 21, 5));
 }
 
+TEST(Witnesses, IncludeFailedTargetsOnlyWhileNoneIsUp) {
+  ClusterMap map;
+  for (uint32_t id = 1; id <= 4; ++id)
+    map.targets.push_back({.id = TargetId{id}, .server_id = ServerId{id}, .state = TargetState::kFailed});
+  map.targets[0].is_declared_lost = true;
+  map.targets[3].state = TargetState::kUp;
+  EXPECT_THAT(select_witness_ids(map), testing::ElementsAre(4));
+  map.targets[3].state = TargetState::kDown;
+  EXPECT_THAT(select_witness_ids(map), testing::ElementsAre(4, 2, 3));
+}
+
 struct PowerCut : ClusterFixture {
   Task<Status> start_five_nodes() {
     RIDGE_CO_TRY(co_await start_cluster({.meta_count = 5, .thread_count = 1, .shard_count = 1}));
