@@ -11,6 +11,9 @@
  * A handshake then omits a voter only if all replies come from current logs. The witnesses are one register
  * for each node.
  *
+ * With MISSING_REPLICA, the node MISSING_NODE returns with a disk from before it became a voter. It has no
+ * replica and answers so, and a handshake may then omit it. One further disk may become old.
+ *
  * With GROWTH, the old disk of node 0 is from before the others became voters. It starts terms and appends
  * entries alone, which no promise covers, until a leader of any term replaces its replica. The changes of
  * membership themselves are not modelled. Each BUG_ macro removes one part of the rule.
@@ -36,7 +39,8 @@
 #ifndef OLD_NODES
 #define OLD_NODES 3
 #endif
-#ifdef WITNESSES
+#define MISSING_NODE 2
+#if defined(WITNESSES) || defined(MISSING_REPLICA)
 #define OLD_DISK_COUNT 2
 #else
 #define OLD_DISK_COUNT 1
@@ -63,8 +67,13 @@ mtype = { FOLLOWER, CANDIDATE, LEADER, COLLECTING_TERMS, COLLECTING_LOGS };
 #define IS_CONFIRMED(n) (witnessed_sequence[n] <= node[n].sequence)
 #endif
 #define IS_CURRENT(n) (IS_CONFIRMED(n) || (!IS_RECOVERING(n) && POSITION(n) >= node[n].vote_floor))
+#if defined(BUG_SILENT_VOTER_COUNTS_AS_MISSING) || !defined(MISSING_REPLICA)
 #define HAS_HANDSHAKE_QUORUM(n) \
   (COUNT_BITS(node[n].replies) >= (node[n].has_unconfirmed_reply -> NODE_COUNT : HANDSHAKE_QUORUM))
+#else
+#define HAS_HANDSHAKE_QUORUM(n) \
+  (COUNT_BITS(node[n].replies | (old_disks & BIT(MISSING_NODE))) == NODE_COUNT)
+#endif
 
 typedef Node {
   /* Durable. */
@@ -150,6 +159,8 @@ inline restore_old_disk(n) {
 #ifdef WITNESSES
   old_disks = old_disks | BIT(n);
   has_unrecorded_old_disk = has_unrecorded_old_disk || !witnessed_sequence[n];
+#elif defined(MISSING_REPLICA)
+  old_disks = old_disks | BIT(n);
 #else
   old_disks = OLD_NODES;
 #endif

@@ -34,7 +34,9 @@ void Node::send_handshakes() {
     if (member.id != options_.self.id && !find_member(members, member.id)) members.push_back(member);
   }
   for (const Member& member : members) {
-    send_message(member, {.type = MessageType::kHandshake, .nonce = options_.nonce});
+    send_message(member, {.type = MessageType::kHandshake,
+                          .nonce = options_.nonce,
+                          .configurations = list_active_configurations()});
   }
 }
 

@@ -105,6 +105,7 @@ struct Message {
   MetaNodeId leader_id{};      // kHandshakeReply: the leader that the sender has heard from recently.
   // kHandshakeReply: the latest configuration, preceded by the one before it if it may be uncommitted.
   // Empty if the sender has lost its log. `position` is then that of the node which has its address now.
+  // kHandshake has them too, so that a node without a replica knows whether it should have one.
   std::vector<Configuration> configurations;
   bool is_slow = false;                // kAppendReply: see Node::set_slow().
   bool is_state_machine_lost = false;  // kAppendReply: see Node::mark_state_machine_lost().

@@ -14,6 +14,13 @@ struct ReplicaContext {
     has_failed.set();
   }
 
+  const Address& resolve_address(const GroupMember& member) const {
+    for (const MovedMember& moved_member : moved_members) {
+      if (moved_member.stored_member == member) return moved_member.address;
+    }
+    return member.address;
+  }
+
   ReplicaHostOptions options;
   RpcClient& client;
   KeyValueStore& store;
@@ -25,6 +32,7 @@ struct ReplicaContext {
   bool needs_store_flush = false;
   Error failure;
   Event has_failed;
+  std::vector<MovedMember> moved_members;
 };
 
 }  // namespace ridge

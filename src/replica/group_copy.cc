@@ -80,7 +80,7 @@ Task<Result<GroupDigest>> GroupCopy::fetch_digest(GroupMember voter) {
   const GetDigestRequest request{voter.id, shard_id_, metadata_.position};
   const TimePoint deadline = get_time() + kApplyTimeout;
   for (Backoff backoff(10ms, 1s);; co_await backoff.wait()) {
-    const auto reply = co_await context_.client.call(voter.address, kReplicaRoute, request);
+    const auto reply = co_await context_.client.call(context_.resolve_address(voter), kReplicaRoute, request);
     if (reply && reply->digest) co_return *reply->digest;
     if (!reply && (reply.has_error_code(ErrorCode::kNotFound) || get_time() >= deadline))
       co_return reply.error();

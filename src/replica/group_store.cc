@@ -10,7 +10,12 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 // A data key starts with its shard id in two bytes, which is below this, and its space in one.
 constexpr std::string_view kRecordPrefix = "\xfe";
+constexpr std::string_view kAbsencePrefix = "\xfd";
 constexpr size_t kDataPrefixSize = 3;
+
+struct AbsenceRecord {
+  uint64_t epoch = 0;
+};
 
 // Removes the prefix from the keys of another cursor.
 class GroupCursor final : public StoreCursor {
@@ -43,6 +48,17 @@ Result<absl::btree_map<ShardId, GroupStore::Record>> GroupStore::load_records(Ke
     records.emplace(shard_id, std::move(record));
   }
   return records;
+}
+
+Result<absl::btree_map<ShardId, uint64_t>> GroupStore::load_absence_epochs(KeyValueStore& store) {
+  absl::btree_map<ShardId, uint64_t> epochs;
+  const auto cursor = store.scan(kAbsencePrefix, get_prefix_end(std::string(kAbsencePrefix)));
+  for (; cursor->is_valid(); cursor->advance()) {
+    std::string_view key = cursor->get_key().substr(kAbsencePrefix.size());
+    RIDGE_ASSIGN(const AbsenceRecord record, decode<AbsenceRecord>(cursor->get_value()));
+    epochs.emplace(take_key_component<ShardId>(key), record.epoch);
+  }
+  return epochs;
 }
 
 GroupStore::GroupStore(KeyValueStore& store, ShardId shard_id, Record record)
@@ -133,10 +149,20 @@ bool GroupStore::try_activate_staging(const raft::SnapshotMetadata& snapshot) {
       {.active_space = static_cast<uint8_t>(record_.active_space ^ 1), .snapshot = snapshot});
 }
 
+bool GroupStore::try_record_absence(uint64_t epoch) {
+  const std::string key = make_key(kAbsencePrefix, shard_id_);
+  const std::string value = encode(AbsenceRecord{epoch});
+  batch_ = {{.key = key, .value = value}};
+  return store_.try_write(batch_);
+}
+
 bool GroupStore::try_erase_group() {
+  const std::string absence_key = make_key(kAbsencePrefix, shard_id_);
   const std::string begin = make_prefix(0);
   const std::string end = get_prefix_end(make_prefix(1));
-  batch_ = {{StoreWrite::Kind::kEraseRange, begin, end}, {StoreWrite::Kind::kErase, record_key_, {}}};
+  batch_ = {{StoreWrite::Kind::kEraseRange, begin, end},
+            {StoreWrite::Kind::kErase, record_key_, {}},
+            {StoreWrite::Kind::kErase, absence_key, {}}};
   return store_.try_write(batch_);
 }
 

@@ -22,6 +22,9 @@ class GroupStore {
   // Returns the record of every group in `store`.
   static Result<absl::btree_map<ShardId, Record>> load_records(KeyValueStore& store);
 
+  // Returns the epochs of try_record_absence().
+  static Result<absl::btree_map<ShardId, uint64_t>> load_absence_epochs(KeyValueStore& store);
+
   // The default record stands for a group without state.
   GroupStore(KeyValueStore& store, ShardId shard_id, Record record);
 
@@ -44,7 +47,9 @@ class GroupStore {
   [[nodiscard]] bool try_stage(const Bytes& write_list);
   // Makes the staging space the active one, and erases the other.
   [[nodiscard]] bool try_activate_staging(const raft::SnapshotMetadata& snapshot);
-  // Erases the record and both spaces.
+  // Records that this disk has had no replica with a configuration after `epoch`, unless it has one now.
+  [[nodiscard]] bool try_record_absence(uint64_t epoch);
+  // Erases both spaces and all records.
   [[nodiscard]] bool try_erase_group();
 
  private:

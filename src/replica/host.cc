@@ -79,10 +79,12 @@ class ReplicaHost::Implementation {
         log_file_(context_.options.log_directory),
         sender_(context_.options.self, client,
                 {std::bind_front(&Implementation::receive_messages, this),
-                 std::bind_front(&Implementation::report_unreachable, this)}) {}
+                 std::bind_front(&Implementation::report_unreachable, this),
+                 [this](const GroupMember& member) { return context_.resolve_address(member); }}) {}
 
   Task<Status> start(RpcServer& server) {
     RIDGE_CO_ASSIGN(auto records, GroupStore::load_records(context_.store));
+    RIDGE_CO_ASSIGN(absence_epochs_, GroupStore::load_absence_epochs(context_.store));
     absl::btree_map<ShardId, raft::Position> applied;
     for (const auto& [shard_id, record] : records) applied[shard_id] = record.snapshot.position;
     RIDGE_CO_ASSIGN(auto logs, co_await log_file_.replay(std::move(applied)));
@@ -113,6 +115,8 @@ class ReplicaHost::Implementation {
     raft::Configuration& desired = desired_configurations_[shard_id];
     if (configuration.epoch >= desired.epoch) desired = std::move(configuration);
   }
+
+  void set_moved_members(std::vector<MovedMember> members) { context_.moved_members = std::move(members); }
 
   std::vector<GroupStatus> get_status() const {
     std::vector<GroupStatus> statuses;
@@ -180,13 +184,37 @@ class ReplicaHost::Implementation {
   }
 
   // False for a replica that has moved, because its successor may hold the log.
-  bool is_replica_missing(ShardId shard_id) const {
-    Replica* replica = find_replica(shard_id);
+  bool is_replica_missing(const GroupMessage& request) const {
+    Replica* replica = find_replica(request.shard_id);
     if (replica != nullptr && replica->get_node().has_state()) return false;
-    const auto desired = desired_configurations_.find(shard_id);
+    // The root group has no desired members before it has a leader.
+    const auto absence = absence_epochs_.find(request.shard_id);
+    const std::vector<raft::Configuration>& configurations = request.message.configurations;
+    if (absence != absence_epochs_.end() && !configurations.empty() &&
+        configurations.front().epoch > absence->second)
+      return true;
+    const auto desired = desired_configurations_.find(request.shard_id);
     return desired != desired_configurations_.end() &&
            raft::find_member(desired->second.voters, context_.options.self.id) != nullptr;
   }
+
+  void record_absences() {
+    if (!context_.options.may_record_absences || !context_.options.may_record_absences()) return;
+    bool needs_flush = false;
+    for (const auto& [shard_id, desired] : desired_configurations_) {
+      if (replicas_.contains(shard_id) || absence_epochs_.contains(shard_id) ||
+          raft::find_member(desired.voters, context_.options.self.id) != nullptr)
+        continue;
+      // The map may be older than the replica that was deleted.
+      const uint64_t epoch = std::max(desired.epoch, deleted_replica_epochs_[shard_id]);
+      if (!GroupStore(context_.store, shard_id, {}).try_record_absence(epoch)) break;
+      absence_epochs_[shard_id] = epoch;
+      needs_flush = true;
+    }
+    if (needs_flush) tasks_.spawn(flush_store());
+  }
+
+  Task<> flush_store() { context_.report_status(co_await context_.store.flush()); }
 
   Replica* add_replica(ShardId shard_id, GroupStore::Record record, raft::LogRecord saved) {
     request_processing(shard_id);
@@ -238,7 +266,7 @@ class ReplicaHost::Implementation {
     }
     RaftMessagesRequest::Reply reply;
     for (const GroupMessage& message : request.messages) {
-      if (is_replica_missing(message.shard_id)) answer_without_log(message, reply);
+      if (is_replica_missing(message)) answer_without_log(message, reply);
     }
     std::vector<ShardId> heartbeat_shards;
     bool has_entries = false;
@@ -313,6 +341,9 @@ class ReplicaHost::Implementation {
     if (replica->get_node().is_removed()) {
       if (is_group_blocked(shard_id) || !replica->get_store().try_erase_group()) return;
       spdlog::info("group {}: this node was removed, and has deleted its replica", shard_id);
+      uint64_t& epoch = deleted_replica_epochs_[shard_id];
+      epoch = std::max(epoch, replica->get_node().get_log().get_latest_configuration().epoch);
+      absence_epochs_.erase(shard_id);
       replicas_.erase(shard_id);
       saving_shards_.erase(shard_id);
       return;
@@ -410,6 +441,7 @@ class ReplicaHost::Implementation {
         if (tick_count % kWaitWarningTicks == 0) warn_if_waiting(shard_id, replica->get_node());
         request_processing(shard_id);
       }
+      record_absences();
       limit_retained_log(context_.options.retained_log_bytes, true);
       limit_retained_log(kPinnedLogFactor * context_.options.retained_log_bytes, false);
       context_.report_status(context_.store.get_background_status());
@@ -455,6 +487,8 @@ class ReplicaHost::Implementation {
   std::optional<TimePoint> log_write_start_time_;
   Semaphore::Permit final_log_permit_;
   absl::btree_map<ShardId, raft::Configuration> desired_configurations_;
+  absl::btree_map<ShardId, uint64_t> absence_epochs_;          // See GroupStore::try_record_absence().
+  absl::btree_map<ShardId, uint64_t> deleted_replica_epochs_;  // Of their latest configurations.
   absl::btree_set<ShardId> changed_shards_;
   Condition has_changes_;
   RoundPacer pacer_{context_.options.get_round_interval};
@@ -488,6 +522,10 @@ Task<Error> ReplicaHost::wait_for_failure() { return implementation_->wait_for_f
 
 void ReplicaHost::set_desired_members(ShardId shard_id, uint64_t epoch, std::vector<GroupMember> members) {
   implementation_->set_desired_members(shard_id, {.voters = std::move(members), .epoch = epoch});
+}
+
+void ReplicaHost::set_moved_members(std::vector<MovedMember> members) {
+  implementation_->set_moved_members(std::move(members));
 }
 
 std::vector<GroupStatus> ReplicaHost::get_status() const { return implementation_->get_status(); }

@@ -69,6 +69,14 @@ struct LogStatus {
   MetaNodeId sole_voter_id{};  // Zero if it has several voters.
 };
 
+// A member whose disk now runs at another address than its groups have stored.
+struct MovedMember {
+  GroupMember stored_member;
+  Address address;
+
+  bool operator==(const MovedMember&) const = default;
+};
+
 struct ReplicaHostOptions {
   std::string log_directory;  // Created if it is missing. Not the directory of the store.
   GroupMember self;
@@ -93,6 +101,9 @@ struct ReplicaHostOptions {
   Duration max_digest_interval = 24h;
   // If set, it must succeed before an export returns any keys.
   std::function<Task<Status>(const Identity& caller)> authorize_export;
+  // If it is set and returns true, the store records the groups of which this node is not a member. That
+  // needs format version 6.
+  std::function<bool()> may_record_absences;
 };
 
 // Tells restarted replicas that this thread has lost its log, so that they need not wait for it. Runs until
@@ -121,6 +132,9 @@ class ReplicaHost {
   // no replica here yet. A call with a lower `epoch` than an earlier one is ignored, and so is a list that is
   // older than the one that the group last acted on. The list is not stored on disk.
   void set_desired_members(ShardId shard_id, uint64_t epoch, std::vector<GroupMember> members);
+  // Replaces the list of an earlier call. Only a leader can change a stored address, and its election may
+  // need those members.
+  void set_moved_members(std::vector<MovedMember> members);
 
   // Ordered by shard id.
   std::vector<GroupStatus> get_status() const;

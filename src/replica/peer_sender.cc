@@ -62,7 +62,7 @@ void PeerSender::flush_peer(Peer& peer) {
 }
 
 Task<> PeerSender::send_request(raft::Member receiver, std::vector<GroupMessage> messages) {
-  auto call = client_.call(receiver.address, kReplicaRoute,
+  auto call = client_.call(callbacks_.resolve_address(receiver), kReplicaRoute,
                            RaftMessagesRequest{self_, receiver.id, std::move(messages)}, kCallOptions);
   Result<RaftMessagesRequest::Reply> reply = co_await call;
   Peer& peer = peers_.at(receiver.id);

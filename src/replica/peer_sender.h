@@ -16,6 +16,7 @@ class PeerSender {
   struct Callbacks {
     std::function<void(const raft::Member& peer, std::vector<GroupMessage> messages)> receive_messages;
     std::function<void(MetaNodeId peer_id)> report_unreachable;
+    std::function<Address(const raft::Member& peer)> resolve_address;
   };
 
   PeerSender(raft::Member self, RpcClient& client, Callbacks callbacks)

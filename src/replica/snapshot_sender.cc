@@ -89,7 +89,8 @@ Task<Status> SnapshotSender::send_snapshot(const GroupMember& receiver) {
 }
 
 Task<> SnapshotSender::send_part(const GroupMember& receiver, SnapshotPartRequest request, Status& status) {
-  const Result<EmptyReply> reply = co_await context_.client.call(receiver.address, kReplicaRoute, request);
+  const Result<EmptyReply> reply =
+      co_await context_.client.call(context_.resolve_address(receiver), kReplicaRoute, request);
   if (!reply && status) status = reply.error();
 }
 
