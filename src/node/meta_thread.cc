@@ -12,6 +12,7 @@
 #include "node/disk_sequence.h"
 #include "node/meta_disk_monitor.h"
 #include "node/meta_rebuild.h"
+#include "node/moved_members.h"
 #include "node/progress_reporter.h"
 #include "node/revocation_follower.h"
 #include "node/server_connection.h"
@@ -61,6 +62,7 @@ class MetaThread {
       const Duration interval = get_host_interval ? get_host_interval() : Duration();
       return shard_host_ ? shard_host_->adjust_round_interval(interval) : interval;
     };
+    replica_options.may_record_absences = std::bind_front(&MetaThread::has_format_version_6, this);
     // The log may need the space in order to open.
     TaskGroup reclaim_task;
     reclaim_task.spawn(reclaim_store_space(*store_, options_.data_directory, identity_.thread_count));
@@ -76,6 +78,7 @@ class MetaThread {
     TaskGroup tasks;
     tasks.spawn(check_sole_voters(options_, identity_, thread_index_, *replica_host_));
     tasks.spawn(disk_sequence.maintain_sequence());
+    tasks.spawn(track_moved_members(options_.node, thread_index_, *replica_host_));
     tasks.spawn(store_result(serve_requests(), status, &finished));
     tasks.spawn(store_result(watch_directory(options_, directory_, thread_index_), status, &finished));
     tasks.spawn(store_result(replica_host_->wait_for_failure(), disk_error, &finished));
@@ -90,6 +93,22 @@ class MetaThread {
   bool has_failed_digest() const { return replica_host_ && store_->get_background_status(); }
 
  private:
+  bool has_format_version_6() const {
+    return connection_ &&
+           is_feature_enabled(Feature::kFormatVersion6, connection_->get_map()->format_version);
+  }
+
+  // Until then, the map may be that of a restored cluster, which has given this node's id to another node.
+  bool is_registered() const {
+    const MetaNodeInfo* self = find_meta_node(*connection_->get_map(), identity_.node_id);
+    return self != nullptr && self->address == options_.node.address;
+  }
+
+  Task<> wait_for_registration() {
+    co_await connected_.wait();
+    while (!is_registered()) co_await connection_->wait_for_map_change(connection_->get_map()->epoch);
+  }
+
   Task<Status> serve_requests() {
     RpcService node_service(server_, kNodeRoute);
     node_service.add_handler<FindLeaderRequest>(this, &MetaThread::find_leader);
@@ -131,10 +150,7 @@ class MetaThread {
       if (service_) service_->flush_deferred_writes(transaction);
     }
 
-    bool may_compress_entries() const override {
-      return thread_.connection_ &&
-             is_feature_enabled(Feature::kFormatVersion6, thread_.connection_->get_map()->format_version);
-    }
+    bool may_compress_entries() const override { return thread_.has_format_version_6(); }
 
    private:
     Task<> create_service(Leadership& leadership) {
@@ -144,12 +160,14 @@ class MetaThread {
       progress_reporter_.emplace(leadership, *thread_.replica_host_, thread_.witness_client_,
                                  thread_.connection_);
       const bool starts_incarnation = complete_restore(leadership, thread_.identity_.format);
-      if (shard_id_ != kRootShard) co_await thread_.connected_.wait();
+      if (shard_id_ != kRootShard) co_await thread_.wait_for_registration();
       co_await progress_reporter_->confirm_disk(starts_incarnation);
       if (shard_id_ == kRootShard) {
         probe_client_.emplace(derive_server_key(options.node), options.node.transport);
+        RootOptions root_options = options.root;
+        root_options.is_incarnation_pending = [this] { return progress_reporter_->is_disk_old(); };
         service_ = create_root_service(leadership, thread_.server_, *probe_client_, thread_.address_,
-                                       thread_.identity_.format, thread_.identity_.cluster_id, options.root);
+                                       thread_.identity_.format, thread_.identity_.cluster_id, root_options);
       } else {
         co_await thread_.shard_host_->finish_restore(leadership, service_);
         service_ = thread_.shard_host_->create_service(leadership);
@@ -213,7 +231,15 @@ class MetaThread {
   }
 
   Task<> follow_replica_lists() {
+    co_await wait_for_registration();
     for (uint64_t known_epoch = 0;; co_await connection_->wait_for_map_change(known_epoch)) {
+      if (!is_registered()) {
+        for (const LogStatus& log : replica_host_->list_logs()) {
+          if (log.shard_id != kRootShard)
+            replica_host_->end_term(log.shard_id, /*should_start_incarnation=*/false);
+        }
+        co_await wait_for_registration();
+      }
       const std::shared_ptr<const ClusterMap> map = connection_->get_map();
       for (uint32_t id = thread_index_; id < map->shards.size(); id += identity_.thread_count) {
         const ShardInfo& shard = map->shards[id];
@@ -221,7 +247,7 @@ class MetaThread {
           replica_host_->set_desired_members(shard.id, shard.epoch, get_group_members(*map, shard.id));
       }
       const MetaNodeInfo* self = find_meta_node(*map, identity_.node_id);
-      if (thread_index_ == 0 && self != nullptr && self->is_removed && self->epoch > known_epoch)
+      if (thread_index_ == 0 && self->is_removed && self->epoch > known_epoch)
         spdlog::warn("{} is removed from the cluster; stop it once its replicas have moved", self->name);
       known_epoch = map->epoch;
     }
@@ -268,13 +294,15 @@ class MetaThread {
         .disk_state = disk_monitor_ ? disk_monitor_->get_state() : MetaDiskState::kNormal};
   }
 
-  Task<Result<GetReplicaStatusReply>> answer_probe(const Identity& caller, ProbeMetaThreadRequest request) {
+  Task<Result<ProbeMetaThreadRequest::Reply>> answer_probe(const Identity& caller,
+                                                           ProbeMetaThreadRequest request) {
     if (last_prober_address_ != request.root_leader_address &&
         !RIDGE_IS_BUG_PLANTED("probe-omits-root-leader")) {
       last_prober_address_ = std::move(request.root_leader_address);
       notify_leader_waiters(kRootShard);
     }
-    return get_replica_status(caller, {});
+    RIDGE_CO_ASSIGN(GetReplicaStatusReply status, co_await get_replica_status(caller, {}));
+    co_return ProbeMetaThreadRequest::Reply{std::move(status), address_};
   }
 
   // Succeeds once the root group has confirmed that the key of `caller` is not revoked.

@@ -1,5 +1,6 @@
 #include "node/progress_reporter.h"
 
+#include <absl/container/btree_set.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
@@ -64,34 +65,50 @@ std::vector<const TargetInfo*> ProgressReporter::list_targets() const {
 
 Task<> ProgressReporter::run_calls() {
   uint64_t configuration_epoch = 0;
-  GroupProgress progress;
-  // Only a sole voter's change of the voters is urgent.
-  for (TimePoint report_time = get_time();;
-       co_await sleep_for(progress.index != 0 ? kPollInterval : kReportInterval)) {
-    progress = read_progress();
-    // A group that still has the voters of its format never had a sole voter.
-    if (progress == GroupProgress{shard_id_}) continue;
+  uint64_t map_epoch = 0;
+  for (TimePoint report_time = get_time();;) {
+    const GroupProgress progress = read_progress();
+    const uint64_t latest_map_epoch = connection_ ? connection_->get_map()->epoch : 0;
+    const bool has_new_map = std::exchange(map_epoch, latest_map_epoch) != latest_map_epoch;
     const bool is_waiting = needs_answers_ && !confirmed_.is_set();
-    if (get_time() < report_time && !is_waiting && progress.configuration_epoch == configuration_epoch)
-      continue;
-    configuration_epoch = progress.configuration_epoch;
-    report_time = get_time() + kReportInterval;
-    co_await call_targets(progress);
-    evaluate_answers();
+    const bool is_due =
+        get_time() >= report_time || has_new_map || progress.configuration_epoch != configuration_epoch;
+    // A group that still has the voters of its format never had a sole voter.
+    if (is_due && progress != GroupProgress{shard_id_}) {
+      configuration_epoch = progress.configuration_epoch;
+      report_time = get_time() + (is_waiting ? Duration{} : kReportInterval);
+      co_await call_targets(progress);
+      evaluate_answers();
+    }
+    // Only a sole voter's reports are urgent: after a change of the voters, and to a target that has started.
+    if (progress.index != 0 && connection_)
+      co_await with_timeout(kPollInterval, connection_->wait_for_map_change(map_epoch));
+    else
+      co_await sleep_for(progress.index != 0 ? kPollInterval : kReportInterval);
   }
+}
+
+bool ProgressReporter::has_format_version_6() const {
+  return connection_ && is_feature_enabled(Feature::kFormatVersion6, connection_->get_map()->format_version);
+}
+
+// A report makes the target's next answer sufficient, so a disk that may be old sends none.
+bool ProgressReporter::may_report() const {
+  return has_format_version_6() && (!needs_answers_ || confirmed_.is_set()) && !is_disk_old();
 }
 
 Task<> ProgressReporter::call_targets(GroupProgress progress) {
   // It keeps the elements of list_targets() alive.
   const std::shared_ptr<const ClusterMap> map = connection_ ? connection_->get_map() : nullptr;
-  const bool can_report =
-      map && is_feature_enabled(Feature::kFormatVersion6, map->format_version) && !is_disk_old();
+  const bool can_report = may_report();
   const std::vector<WitnessAddress> witnesses =
       can_report && progress.index != 0 ? select_witnesses(*map) : std::vector<WitnessAddress>();
   for (const TargetInfo* target : list_targets()) {
     co_await calls_.join(kMaxCallCount - 1);
-    const TargetCalls& calls = targets_[target->id];
+    TargetCalls& calls = targets_[target->id];
     if (calls.is_calling) continue;
+    if (std::exchange(calls.reconcile_sequence, target->reconcile_sequence) != target->reconcile_sequence)
+      calls.recorded_progress.reset();
     if (needs_answers_ && !calls.has_answered) {
       calls_.spawn(call_target(target->id, target->address, std::nullopt));
       continue;
@@ -123,8 +140,23 @@ Task<> ProgressReporter::call_target(TargetId target_id, Address address,
     const auto group = std::ranges::find(reply->groups, shard_id_, &GroupProgress::shard_id);
     if (group != reply->groups.end() && group->get_rank() > witnessed_progress_.get_rank())
       witnessed_progress_ = *group;
+    has_current_answer_ |= std::ranges::count(reply->current_shard_ids, shard_id_) > 0;
   }
   evaluate_answers();
+  if (reply && may_report()) co_await call_target(target_id, std::move(address), read_progress());
+}
+
+bool ProgressReporter::are_answers_sufficient() const {
+  absl::btree_set<ServerId> server_ids;
+  absl::btree_set<ServerId> answering_server_ids;
+  for (const TargetInfo* target : list_targets()) {
+    server_ids.insert(target->server_id);
+    const auto calls = targets_.find(target->id);
+    if (calls != targets_.end() && calls->second.has_answered) answering_server_ids.insert(target->server_id);
+  }
+  // Before format version 6, no answer is current.
+  return has_current_answer_ || server_ids.empty() || 2 * answering_server_ids.size() > server_ids.size() ||
+         (!has_format_version_6() && !answering_server_ids.empty());
 }
 
 void ProgressReporter::evaluate_answers() {
@@ -150,7 +182,7 @@ void ProgressReporter::evaluate_answers() {
     return host_.end_term(shard_id_, /*should_start_incarnation=*/true);
   }
   // Only the root group can give a target another address, or declare it lost. It has no files.
-  const bool has_evidence = !is_disk_old() && (silent_ids.size() < targets.size() || targets.empty());
+  const bool has_evidence = !is_disk_old() && are_answers_sufficient();
   const bool may_serve = shard_id_ == kRootShard ? !has_newer_replicas : has_evidence;
   if (may_serve && were_all_asked) confirmed_.set();
   if (may_serve) return;

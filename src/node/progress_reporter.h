@@ -22,6 +22,7 @@ class ProgressReporter {
   // Starts the reports, and returns once the group may serve. It ends the term if it finds an old disk later.
   // A shard needs the connection.
   Task<> confirm_disk(bool starts_incarnation);
+  bool is_disk_old() const { return witnessed_progress_.get_rank() > initial_progress_.get_rank(); }
 
  private:
   struct TargetCalls {
@@ -29,6 +30,7 @@ class ProgressReporter {
     bool was_asked = false;
     bool has_answered = false;
     std::optional<GroupProgress> recorded_progress;
+    uint64_t reconcile_sequence = 0;  // At the last call. It rises when the target restarts.
   };
 
   GroupProgress read_progress() const;
@@ -37,7 +39,10 @@ class ProgressReporter {
   Task<> run_calls();
   Task<> call_targets(GroupProgress progress);
   Task<> call_target(TargetId target_id, Address address, std::optional<GroupProgress> progress);
-  bool is_disk_old() const { return witnessed_progress_.get_rank() > initial_progress_.get_rank(); }
+  bool has_format_version_6() const;
+  bool may_report() const;
+  // False if the targets that have answered may all have been down since an old disk was copied.
+  bool are_answers_sufficient() const;
   void evaluate_answers();
 
   const ShardId shard_id_;
@@ -50,6 +55,7 @@ class ProgressReporter {
   std::vector<TargetInfo> stored_targets_;            // Of the root group, which has no map before it serves.
   bool starts_incarnation_ = false;
   bool needs_answers_ = false;
+  bool has_current_answer_ = false;  // From a target that has kept running since an earlier report.
   absl::btree_map<TargetId, TargetCalls> targets_;
   TimePoint warning_time_;
   Event confirmed_;

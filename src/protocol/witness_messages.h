@@ -44,6 +44,8 @@ struct RecordDiskSequenceRequest {
     uint64_t sequence = 0;
     std::vector<GroupIncarnation> incarnations;  // From all metadata threads.
     std::vector<GroupProgress> groups;           // Since format version 6. The highest of each group.
+    // Since format version 6. The groups whose progress it has received since its own start.
+    std::vector<ShardId> current_shard_ids;
   };
 
   MetaNodeId node_id{};  // Zero if the request has no sequence.

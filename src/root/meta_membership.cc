@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "cluster/map_changes.h"
-#include "protocol/meta_probe_messages.h"
 #include "root/disk_presence.h"
 #include "root/probing.h"
 #include "root/replica_placement.h"
@@ -45,7 +44,9 @@ Task<Result<RegisterMetaNodeReply>> MetaMembership::register_node(const Identity
   for (const MetaNodeId id : displaced_ids) {
     const MetaNodeInfo node = state_.get_meta_node(id).info;
     // A delayed request of a replaced node must not displace its successor at the same address.
-    if ((id == request.id && node.address == request.address) || !co_await probe_node(id)) continue;
+    if (id == request.id && node.address == request.address) continue;
+    // The earlier address of the requester may still reach it.
+    if (!co_await probe_node(id, id == request.id ? std::optional(request.address) : std::nullopt)) continue;
     co_return make_error(ErrorCode::kAlreadyExists, "the metadata node {} is already running at {}",
                          node.name, format_address(node.address));
   }
@@ -217,19 +218,25 @@ std::vector<MetaNodeId> MetaMembership::get_eligible_nodes() const {
   return ids;
 }
 
-Task<Result<GetReplicaStatusReply>> MetaMembership::probe_thread(Address address) {
-  if (!is_feature_enabled(Feature::kFormatVersion6, state_.get_header().format_version))
-    co_return co_await client_.call(address, kNodeRoute, GetReplicaStatusRequest{}, kProbeCallOptions);
+Task<Result<ProbeMetaThreadRequest::Reply>> MetaMembership::probe_thread(Address address) {
+  if (!is_feature_enabled(Feature::kFormatVersion6, state_.get_header().format_version)) {
+    RIDGE_CO_ASSIGN(GetReplicaStatusReply status,
+                    co_await client_.call(address, kNodeRoute, GetReplicaStatusRequest{}, kProbeCallOptions));
+    co_return ProbeMetaThreadRequest::Reply{std::move(status), std::move(address)};
+  }
   co_return co_await client_.call(address, kNodeRoute, ProbeMetaThreadRequest{leader_address_},
                                   kProbeCallOptions);
 }
 
-Task<Result<MetaDiskState>> MetaMembership::probe_node(MetaNodeId id) {
+Task<Result<MetaDiskState>> MetaMembership::probe_node(MetaNodeId id,
+                                                       std::optional<Address> excluded_address) {
   MetaDiskState disk_state{};
   const Address address = state_.get_meta_node(id).info.address;
   for (uint32_t index = 0; index < state_.get_header().thread_count; ++index) {
-    RIDGE_CO_ASSIGN(const GetReplicaStatusReply reply,
-                    co_await probe_thread(get_thread_address(address, index)));
+    RIDGE_CO_ASSIGN(const auto probe, co_await probe_thread(get_thread_address(address, index)));
+    if (index == 0 && probe.address == excluded_address)
+      co_return make_error(ErrorCode::kNotFound, "it has moved to {}", format_address(probe.address));
+    const GetReplicaStatusReply& reply = probe.status;
     if (reply.node_id != id)
       co_return make_error(ErrorCode::kNotFound, "node {} has its address", reply.node_id);
     const Duration write_age = reply.groups.empty() ? Duration{} : reply.groups.front().log_write_age;

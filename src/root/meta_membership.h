@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "protocol/meta_probe_messages.h"
 #include "root/options.h"
 #include "root/state.h"
 #include "runtime/task_group.h"
@@ -34,8 +35,9 @@ class MetaMembership {
   uint32_t get_replica_count(size_t node_count) const;
   void place_replicas();
   std::vector<MetaNodeId> get_eligible_nodes() const;
-  Task<Result<GetReplicaStatusReply>> probe_thread(Address address);
-  Task<Result<MetaDiskState>> probe_node(MetaNodeId id);
+  Task<Result<ProbeMetaThreadRequest::Reply>> probe_thread(Address address);
+  // It also fails if the node that answers is configured with `excluded_address`.
+  Task<Result<MetaDiskState>> probe_node(MetaNodeId id, std::optional<Address> excluded_address = {});
   Task<> monitor_node(MetaNodeId id);
 
   RootState& state_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 
@@ -21,6 +22,8 @@ struct RootOptions {
   uint32_t placement_group_size = 0;
   // The name of kDefaultPool, if the cluster has no target yet. Empty means the pool of the first server.
   std::string default_pool_name;
+  // If set, it returns true while the group's disk is known to be old, until it has started an incarnation.
+  std::function<bool()> is_incarnation_pending;
 };
 
 }  // namespace ridge

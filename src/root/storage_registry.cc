@@ -237,8 +237,10 @@ Status StorageRegistry::check_registration(const RegisterTargetsRequest& request
                         registration.directory);
     }
     if (registration.id != TargetId{} && (target == nullptr || target->info.id != registration.id)) {
+      // The next incarnation accepts it, and must not wait for the disk that it has replaced.
+      const bool is_pending = is_incarnation_pending_ && is_incarnation_pending_();
       return make_error(
-          ErrorCode::kRefused,
+          is_pending ? ErrorCode::kBusy : ErrorCode::kRefused,
           "{} holds target {}, which the cluster map does not have; it is newer than the metadata",
           registration.directory, registration.id);
     }

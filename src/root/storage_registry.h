@@ -9,7 +9,10 @@ namespace ridge {
 class StorageRegistry {
  public:
   StorageRegistry(RootState& state, StorageMonitor& monitor, const RootOptions& options)
-      : state_(state), monitor_(monitor), pools_(state, options) {}
+      : state_(state),
+        monitor_(monitor),
+        pools_(state, options),
+        is_incarnation_pending_(options.is_incarnation_pending) {}
 
   Task<Result<RegisterTargetsReply>> register_targets(const Identity& caller, RegisterTargetsRequest request);
   Task<Result<MapEpochReply>> change_server(const Identity& caller, ChangeServerRequest request);
@@ -40,6 +43,7 @@ class StorageRegistry {
   RootState& state_;
   StorageMonitor& monitor_;
   PoolRegistry pools_;
+  std::function<bool()> is_incarnation_pending_;
 };
 
 }  // namespace ridge

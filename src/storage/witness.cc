@@ -48,10 +48,14 @@ Task<Result<RecordDiskSequenceRequest::Reply>> Witness::record_sequence(const Id
     raise_value(group.incarnation, incarnation);
   }
   if (has_changes_ && write_task_.size() == 0) write_task_.spawn(write_changes());
-  co_return RecordDiskSequenceRequest::Reply{sequence, contents_.incarnations, contents_.groups};
+  co_return RecordDiskSequenceRequest::Reply{sequence,
+                                             contents_.incarnations,
+                                             contents_.groups,
+                                             {current_shard_ids_.begin(), current_shard_ids_.end()}};
 }
 
 void Witness::record_progress(const GroupProgress& progress, bool should_replace) {
+  current_shard_ids_.insert(progress.shard_id);
   GroupProgress& stored = find_or_insert(contents_.groups, {progress.shard_id}, &GroupProgress::shard_id);
   should_replace &= progress.incarnation != stored.incarnation;
   if (!should_replace && progress.get_rank() <= stored.get_rank()) return;

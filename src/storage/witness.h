@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <optional>
 
 #include "layout/cluster_map.h"
@@ -42,6 +44,7 @@ class Witness {
 
   const TargetDirectory& directory_;
   Contents contents_;
+  absl::btree_set<ShardId> current_shard_ids_;
   bool has_changes_ = false;
   ListFile file_;
   TaskGroup write_task_;

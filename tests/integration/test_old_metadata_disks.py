@@ -41,9 +41,7 @@ def get_meta_address(cluster, name):
 
 def grow_to_three_nodes(cluster):
     cluster.run_local("up", "--meta", 3)
-    # Both commands consider only the nodes that have joined.
-    wait_until(lambda: len(cluster.run_json("metadata", "list")) == 3, "the new nodes have joined")
-    cluster.run("metadata", "wait")
+    assert len(cluster.run_json("metadata", "list")) == 3
 
 
 def wait_for_root_progress(cluster, expected_field_numbers, description):
@@ -64,6 +62,15 @@ def wait_for_recorded_growth(cluster):
 def wait_for_recorded_restore(cluster):
     # The fields are incarnation, sole_voter_id and index.
     wait_for_root_progress(cluster, [2, 4, 5], "the targets have stored the restore")
+
+
+def wait_for_progress_of_all_groups(cluster):
+    def count_groups(target_directory):
+        path = target_directory / "witness"
+        return len(list(list_field_values(path.read_bytes()[4:], 3))) if path.exists() else 0
+
+    wait_until(lambda: set(map(count_groups, cluster.directory.glob("storage-*/target-*"))) == {9},
+               "the targets have stored the progress of all groups")
 
 
 def write_old_contents(cluster):
@@ -193,6 +200,26 @@ def test_stopped_cluster_grows(start_cluster):
     assert cluster.read_file("/file") == b"contents"
 
 
+def test_wait_includes_a_configured_node_that_is_joining(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    first_address = get_meta_address(cluster, "meta-0")
+    address = f"{first_address.split(':')[0]}:19000"
+    cluster.config_path.write_text(
+        cluster.config_path.read_text().replace(f'"{first_address}"', f'"{first_address}", "{address}"'))
+    # It cannot join, because its `meta` has only its own address.
+    config_path = cluster.directory / "joining.toml"
+    config_path.write_text((cluster.directory / "node.toml").read_text().replace(first_address, address))
+    with (tmp_path / "log").open("w") as log:
+        process = cluster.spawn("meta", "--config", config_path, "--name", "meta-1", "--address", address,
+                                "--data", tmp_path / "meta-1", stderr=log)
+    wait_until(lambda: "joins the running cluster" in (tmp_path / "log").read_text(), "meta-1 listens")
+    wait_until(lambda: cluster.run("metadata", "wait", "--timeout", "1s", exit_code=None).stderr.count(
+        f"{address} has not joined yet".encode()), "the command waits for meta-1")
+    process.kill()
+    process.wait()
+    cluster.run("metadata", "wait")
+
+
 def test_disk_moves_to_another_address_during_a_power_cut(start_cluster):
     cluster = start_cluster(storage_count=1, meta_count=3, has_trash=True)
     cluster.write_file("/file", b"contents")
@@ -242,8 +269,6 @@ def test_restore_fails_on_a_full_disk(start_cluster, tmp_path):
     assert b"No space left on device" in result.stderr
 
 
-@mark_known_issue("a metadata node refuses a new address while the earlier one still reaches it",
-                  is_deterministic=False)
 def test_node_takes_a_second_name_of_its_address(start_cluster):
     cluster = start_cluster(storage_count=1, meta_count=3, has_trash=True)
     host, port = get_meta_address(cluster, "meta-2").split(":")
@@ -254,11 +279,10 @@ def test_node_takes_a_second_name_of_its_address(start_cluster):
     process = spawn_meta_node(cluster, "meta-2", "--listen-host", host, "--address", new_address)
     wait_until(lambda: process.poll() is not None or get_meta_address(cluster, "meta-2") == new_address,
                "meta-2 has exited or registered")
-    check_outcome(process.poll(), None)
+    assert process.poll() is None
 
 
 @pytest.mark.slow
-@mark_known_issue("two disks from before the fifth metadata node stop the root group")
 def test_two_disks_from_before_the_fifth_node(start_cluster, tmp_path):
     cluster = start_cluster("--failure-delay", "10m", storage_count=3, meta_count=4, has_trash=True)
     names = {f"meta-{index}" for index in range(4)}
@@ -267,15 +291,13 @@ def test_two_disks_from_before_the_fifth_node(start_cluster, tmp_path):
     for name in old_names:
         copy_disk(cluster, name, tmp_path)
     cluster.run_local("up", "--meta", 5)
-    wait_until(lambda: len(cluster.run_json("metadata", "list")) == 5, "meta-4 has joined")
-    cluster.run("metadata", "wait")
     cluster.write_file("/file", b"contents")
     cluster.run_local("kill", *names, "meta-4")
     for name in old_names:
         replace_disk(cluster, name, tmp_path)
     for name in (*names, "meta-4"):
         spawn_meta_node(cluster, name)
-    check_outcome(cluster.run("metadata", "wait", "--timeout", "90s", exit_code=None).returncode, 0)
+    cluster.run("metadata", "wait", "--timeout", "90s")
 
 
 def wait_for_refusal(cluster, log_offset):
@@ -389,9 +411,10 @@ def test_disk_from_before_a_restore_serves_after_an_override(start_cluster, tmp_
     assert cluster.read_file("/directory/file") == b"contents"
 
 
-@mark_known_issue("a sole node's old disk serves while only servers answer that were down since its copy")
+@pytest.mark.slow
 def test_old_disk_starts_with_a_server_that_was_down_since_its_copy(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=2, has_trash=True)
+    wait_for_progress_of_all_groups(cluster)
     cluster.run_local("kill", "storage-0")
     copy_disk(cluster, "meta-0", tmp_path)
     cluster.run("mkdir", "ridge:/directory")
@@ -400,11 +423,23 @@ def test_old_disk_starts_with_a_server_that_was_down_since_its_copy(start_cluste
     spawn_meta_node(cluster, "meta-0")
     cluster.run_local("start", "storage-0")
     # A timeout is a correct result.
+    assert cluster.run("mkdir", "ridge:/directory", exit_code=None).returncode != 0
+
+
+@mark_known_issue("a sole node's old disk serves if most servers, and all that answer, were down since its copy")
+def test_old_disk_starts_with_most_servers_down_since_its_copy(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=3, has_trash=True)
+    wait_for_progress_of_all_groups(cluster)
+    cluster.run_local("kill", "storage-0", "storage-1")
+    copy_disk(cluster, "meta-0", tmp_path)
+    cluster.run("mkdir", "ridge:/directory")
+    cluster.run_local("kill", "meta-0", "storage-2")
+    replace_disk(cluster, "meta-0", tmp_path)
+    spawn_meta_node(cluster, "meta-0")
+    cluster.run_local("start", "storage-0", "storage-1")
     check_outcome(cluster.run("mkdir", "ridge:/directory", exit_code=None).returncode == 0, False)
 
 
-@pytest.mark.slow
-@mark_known_issue("no group elects a leader if two of three disks have new addresses after a power cut")
 def test_two_disks_move_to_other_addresses_during_a_power_cut(start_cluster):
     cluster = start_cluster(storage_count=1, meta_count=3, has_trash=True)
     old_addresses = [get_meta_address(cluster, name) for name in ("meta-1", "meta-2")]
@@ -414,7 +449,7 @@ def test_two_disks_move_to_other_addresses_during_a_power_cut(start_cluster):
             path.write_text(path.read_text().replace(old_address, f"{old_address.split(':')[0]}:{port}"))
     for name in ("meta-0", "meta-1", "meta-2"):
         spawn_meta_node(cluster, name)
-    check_outcome(cluster.run("metadata", "wait", "--timeout", "20s", exit_code=None).returncode, 0)
+    cluster.run("metadata", "wait")
 
 
 @pytest.mark.parametrize("has_witness_files", [True, False])

@@ -172,6 +172,68 @@ SIMULATION_TEST_F(MetaMembership, NodeMovesToAnotherAddressWithItsDisk) {
   EXPECT_OK(co_await cluster->wait_until_ready());
 }
 
+SIMULATION_TEST_F(MetaMembership, AllDisksMoveDuringAPowerCut) {
+  CO_ASSERT_OK(co_await start_cluster());
+  CO_ASSERT_OK(co_await call_root(SetResyncPausedRequest{true}));
+  std::vector<Address> addresses;
+  for (const std::string& name : cluster->get_meta_names()) {
+    cluster->get_host(name).crash();
+    cluster->get_node_options(name).address.port = 8000;
+    addresses.push_back(cluster->get_node_options(name).address);
+  }
+  for (const std::string& name : cluster->get_meta_names()) {
+    cluster->get_node_options(name).meta_addresses = addresses;
+    cluster->start_node(name);
+  }
+  co_await sleep_for(20s);
+  ConnectionOptions options = cluster->get_connection_options();
+  options.meta_addresses = addresses;
+  CO_ASSERT_ASSIGN(const auto connection, co_await ClusterConnection::connect(options));
+  EXPECT_TRUE(connection->get_settings().is_resync_paused);
+  EXPECT_OK(co_await check_metadata_health(*connection));
+}
+
+SIMULATION_TEST_F(MetaMembership, TwoDisksFromBeforeTheFifthNodeCatchUp) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 4}));
+  co_await sleep_for(1s);
+  std::map<std::string, DiskSnapshot> old_disks;
+  const std::vector<MetaNodeId> root_ids = get_map().shards.front().replicas;
+  for (const MetaNodeInfo& node : get_map().meta_nodes) {
+    if (node.id == root_ids.front() || std::ranges::count(root_ids, node.id) == 0)
+      old_disks[node.name] = cluster->get_host(node.name).get_disk().take_snapshot();
+  }
+  cluster->start_node("meta-4");
+  CO_ASSERT_OK(co_await wait_for_node(5));
+  CO_ASSERT_OK(co_await call_root(SetResyncPausedRequest{true}));
+  for (const std::string& name : cluster->get_meta_names()) cluster->get_host(name).crash();
+  for (const auto& [name, disk] : old_disks) cluster->get_host(name).get_disk().restore_snapshot(disk);
+  for (const std::string& name : cluster->get_meta_names()) cluster->start_node(name);
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  co_await expect_resync_paused();
+}
+
+SIMULATION_TEST_F(MetaMembership, ReplicaThatHasMovedAwayDoesNotCountAsLost) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 6, .thread_count = 1, .shard_count = 1}));
+  co_await sleep_for(1s);
+  std::vector<std::string> names;
+  for (const MetaNodeId id : get_map().shards.front().replicas)
+    names.push_back(get_map().meta_nodes[to_integer(id) - 1].name);
+  // Four voters miss the removal of the fifth, as if two had lagged and two had old disks.
+  std::map<std::string, DiskSnapshot> old_disks;
+  for (size_t index = 0; index < 4; ++index)
+    old_disks[names[index]] = cluster->get_host(names[index]).get_disk().take_snapshot();
+  CO_ASSERT_OK(co_await call_root(RemoveMetaNodeRequest{names[4]}));
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  CO_ASSERT_OK(co_await call_root(SetResyncPausedRequest{true}));
+  co_await sleep_for(5s);
+  for (const std::string& name : cluster->get_meta_names()) cluster->get_host(name).crash();
+  for (const auto& [name, disk] : old_disks) cluster->get_host(name).get_disk().restore_snapshot(disk);
+  for (const std::string& name : names) cluster->start_node(name);
+  ConnectionOptions options = cluster->get_connection_options();
+  options.connect_timeout = 90s;
+  EXPECT_FALSE(co_await ClusterConnection::connect(options));
+}
+
 SIMULATION_TEST_F(MetaMembership, LeadersReturnToTheirPreferredNodes) {
   CO_ASSERT_OK(co_await start_cluster());
   cluster->get_host("meta-0").crash();

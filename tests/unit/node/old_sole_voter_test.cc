@@ -150,7 +150,7 @@ SIMULATION_TEST_F(OldSoleVoter, KeepsTheLaterBlobsIfAnUninformedServerStartsFirs
   co_await serve_from_old_disk(true, true);
 }
 
-SIMULATION_TEST_F(OldSoleVoter, CurrentDiskServesOnceAnyTargetAnswers) {
+SIMULATION_TEST_F(OldSoleVoter, CurrentDiskServesOnceMostServersAnswer) {
   CO_ASSERT_OK(co_await start_cluster({.meta_count = 1, .has_trash = true}));
   CO_ASSERT_OK(co_await connect_and_put_files('a'));
   co_await sleep_for(5s);
@@ -159,8 +159,59 @@ SIMULATION_TEST_F(OldSoleVoter, CurrentDiskServesOnceAnyTargetAnswers) {
   cluster->start_node("meta-0");
   CO_ASSERT_ASSIGN(const auto client, co_await connect_client());
   EXPECT_FALSE(co_await client->get_namespace().get_inode({}, kRootInode));
-  cluster->start_node("storage-1");
+  for (const char* name : {"storage-1", "storage-2", "storage-3"}) cluster->start_node(name);
   EXPECT_OK(co_await client->get_namespace().get_inode({}, kRootInode));
+}
+
+SIMULATION_TEST_F(OldSoleVoter, CurrentDiskServesBesideOneServerThatKeptRunning) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 1, .has_trash = true}));
+  co_await sleep_for(5s);
+  for (const std::string& name : cluster->get_storage_names()) cluster->get_host(name).crash();
+  cluster->start_node("storage-1");
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  cluster->get_host("meta-0").crash();
+  cluster->start_node("meta-0");
+  CO_ASSERT_ASSIGN(const auto client, co_await connect_client());
+  EXPECT_OK(co_await client->get_namespace().get_inode({}, kRootInode));
+}
+
+SIMULATION_TEST_F(OldSoleVoter, WaitsWhileOnlyServersAnswerThatWereDownSinceTheCopy) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 1, .has_trash = true}));
+  co_await sleep_for(5s);
+  for (const char* name : {"storage-0", "storage-1"}) cluster->get_host(name).crash();
+  SimulatedHost& host = cluster->get_host("meta-0");
+  const DiskSnapshot old_disk = host.get_disk().take_snapshot("/data");
+  CO_ASSERT_OK(co_await connect_and_put_files('a'));
+  co_await sleep_for(5s);
+  for (const char* name : {"meta-0", "storage-2", "storage-3"}) cluster->get_host(name).crash();
+  host.get_disk().restore_snapshot(old_disk);
+  for (const char* name : {"storage-0", "storage-1"}) cluster->start_node(name);
+  // In the second run, those servers have kept running, and the others have passed their failure delay.
+  for (int run_index = 0; run_index < 2; ++run_index) {
+    cluster->start_node("meta-0");
+    CO_ASSERT_ASSIGN(const auto client, co_await connect_client());
+    EXPECT_ERROR(co_await client->get_namespace().get_inode({}, kRootInode), ErrorCode::kUnreachable);
+    co_await sleep_for(1min);
+    host.crash();
+  }
+}
+
+SIMULATION_TEST_F(OldSoleVoter, AcceptsAStorageDiskThatWasReplacedAfterTheCopy) {
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 1, .has_trash = true}));
+  SimulatedHost& host = cluster->get_host("meta-0");
+  const DiskSnapshot old_disk = host.get_disk().take_snapshot("/data");
+  cluster->wipe_node("storage-0");
+  cluster->start_node("storage-0");
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  CO_ASSERT_OK(co_await connect_and_put_files('a'));
+  co_await sleep_for(5s);
+  host.crash();
+  cluster->get_host("storage-0").crash();
+  host.get_disk().restore_snapshot(old_disk);
+  for (const char* name : {"meta-0", "storage-0"}) cluster->start_node(name);
+  co_await sleep_for(10s);
+  CO_ASSERT_OK(co_await cluster->wait_until_ready());
+  EXPECT_OK(co_await connect_and_put_files('b'));
 }
 
 SIMULATION_TEST_F(OldSoleVoter, RestartedSurvivorReplacesTheDiscardedHistory) {
