@@ -426,7 +426,7 @@ def test_old_disk_starts_with_a_server_that_was_down_since_its_copy(start_cluste
     assert cluster.run("mkdir", "ridge:/directory", exit_code=None).returncode != 0
 
 
-@mark_known_issue("a sole node's old disk serves if most servers, and all that answer, were down since its copy")
+@mark_known_issue("a sole node's old disk serves if most servers were down since its copy, and answer")
 def test_old_disk_starts_with_most_servers_down_since_its_copy(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=3, has_trash=True)
     wait_for_progress_of_all_groups(cluster)
