@@ -45,13 +45,18 @@ struct FormerNodes : ClusterFixture {
     }
   }
 
-  const std::vector<std::string> former_names{"meta-0", "meta-1", "meta-2"};
-  const std::vector<std::string> restored_names{"meta-3", "meta-4", "meta-5"};
+  const std::vector<std::string> former_names{"meta-0", "meta-1", "meta-2", "meta-3"};
+  const std::vector<std::string> restored_names{"meta-4", "meta-5", "meta-6", "meta-7"};
   std::vector<Address> restored_addresses;
 };
 
 SIMULATION_TEST_F(FormerNodes, DeleteNoBlobsAfterTheyGetTheRestoredMap) {
-  CO_ASSERT_OK(co_await start_cluster({.thread_count = 1, .shard_count = 1}));
+  CO_ASSERT_OK(co_await start_cluster({.meta_count = 4, .thread_count = 1, .shard_count = 1}));
+  // Without two of its voters, the root group has no quorum. The shard has only one of them.
+  const std::vector<ShardInfo> shards = get_map().shards;
+  std::vector<MetaNodeId> root_ids = shards[0].replicas;
+  std::ranges::stable_sort(root_ids, {},
+                           [&](MetaNodeId id) { return std::ranges::count(shards[1].replicas, id); });
   ConnectionOptions options = cluster->get_connection_options();
   CO_ASSERT_ASSIGN(auto client, co_await Client::connect({.connection = options}));
   const std::string contents(200'000, 'a');
@@ -70,7 +75,8 @@ SIMULATION_TEST_F(FormerNodes, DeleteNoBlobsAfterTheyGetTheRestoredMap) {
   CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "file"));
   client.reset();
   change_links(&SimulatedNetwork::unblock);
-  cluster->get_host("meta-0").crash();
+  for (const MetaNodeId id : {root_ids[0], root_ids[1]})
+    cluster->get_host(former_names[to_integer(id) - 1]).crash();
   co_await sleep_for(5min);
 
   for (const std::string& name : former_names) cluster->get_host(name).crash();
