@@ -2,8 +2,8 @@
 
 #include "backup/create.h"
 #include "backup/restore.h"
-#include "client/client.h"
 #include "node/meta_directory.h"
+#include "protocol/deletion_fence.h"
 #include "unit/node/cluster_fixture.h"
 
 namespace ridge {
@@ -50,40 +50,35 @@ struct FormerNodes : ClusterFixture {
   std::vector<Address> restored_addresses;
 };
 
-SIMULATION_TEST_F(FormerNodes, DeleteNoBlobsAfterTheyGetTheRestoredMap) {
+SIMULATION_TEST_F(FormerNodes, DoNotActOnTheRestoredMap) {
   CO_ASSERT_OK(co_await start_cluster({.meta_count = 4, .thread_count = 1, .shard_count = 1}));
   // Without two of its voters, the root group has no quorum. The shard has only one of them.
-  const std::vector<ShardInfo> shards = get_map().shards;
-  std::vector<MetaNodeId> root_ids = shards[0].replicas;
-  std::ranges::stable_sort(root_ids, {},
-                           [&](MetaNodeId id) { return std::ranges::count(shards[1].replicas, id); });
-  ConnectionOptions options = cluster->get_connection_options();
-  CO_ASSERT_ASSIGN(auto client, co_await Client::connect({.connection = options}));
-  const std::string contents(200'000, 'a');
-  CO_ASSERT_OK(co_await client->put_file({}, "/file", Bytes::copy_from(contents)));
-  co_await sleep_for(1min);
+  const MetaNodeId shard_leader_id = get_map().shards[1].replicas.front();
+  std::vector<MetaNodeId> root_ids = get_map().shards[0].replicas;
+  std::erase(root_ids, shard_leader_id);
   CO_ASSERT_OK(co_await get_runtime().get_file_system().create_directories("/backups"));
   CO_ASSERT_OK(co_await create_backup(cluster->get_connection(), "/backups/metadata"));
   co_await restore_on_new_hosts();
   for (const std::string& name : restored_names) cluster->start_node(name);
   co_await sleep_for(1min);
 
-  // They register with their own root group, and find the other one at their next search.
+  // They register with their own root group, and find the other one once that has no leader.
   change_links(&SimulatedNetwork::block);
   for (const std::string& name : former_names) cluster->start_node(name);
   co_await sleep_for(10s);
-  CO_ASSERT_OK(co_await client->get_namespace().unlink({}, kRootInode, "file"));
-  client.reset();
   change_links(&SimulatedNetwork::unblock);
   for (const MetaNodeId id : {root_ids[0], root_ids[1]})
     cluster->get_host(former_names[to_integer(id) - 1]).crash();
-  co_await sleep_for(5min);
+  co_await sleep_for(1min);
 
-  for (const std::string& name : former_names) cluster->get_host(name).crash();
-  options.meta_addresses = restored_addresses;
-  CO_ASSERT_ASSIGN(client, co_await Client::connect({.connection = options}));
-  CO_ASSERT_ASSIGN(const FileContents file, co_await client->get_file({}, "/file"));
-  EXPECT_TRUE(file.data.to_string() == contents);
+  const Address address = cluster->get_node_options(former_names[to_integer(shard_leader_id) - 1]).address;
+  CO_ASSERT_ASSIGN(const GetReplicaStatusReply status, co_await cluster->get_connection().call_node(
+                                                           address, kNodeRoute, GetReplicaStatusRequest{}));
+  EXPECT_GE(status.map_epoch, kMinRestoredMapEpoch);
+  EXPECT_THAT(status.served_shards, testing::IsEmpty());
+  CO_ASSERT_TRUE(!status.groups.empty());
+  for (const GroupMember& voter : status.groups.back().voters)
+    EXPECT_EQ(std::ranges::count(restored_addresses, voter.address), 0) << format_address(voter.address);
 }
 
 }  // namespace
