@@ -1,5 +1,6 @@
 """Metadata nodes return with old disks, or at other addresses."""
 
+import fcntl
 import os
 import re
 import shutil
@@ -198,6 +199,16 @@ def test_stopped_cluster_grows(start_cluster):
     grow_to_three_nodes(cluster)
     assert {replica["voter_count"] for replica in cluster.run_json("metadata", "replicas")} == {3}
     assert cluster.read_file("/file") == b"contents"
+
+
+def test_local_up_fails_if_a_new_node_cannot_join(start_cluster):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    (cluster.directory / "meta-1").mkdir()
+    # The node waits 2 s for the lock, and then exits.
+    with (cluster.directory / "meta-1/lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        result = cluster.run("local", "up", cluster.directory, "--meta", 2, exit_code=1)
+    assert b"meta-1" in result.stderr
 
 
 def test_wait_includes_a_configured_node_that_is_joining(start_cluster, tmp_path):
