@@ -123,8 +123,11 @@ Status check_change(Namespace& services, RequestContext& context, const Director
   if (!existing.has_error_code(ErrorCode::kStaleHandle)) return existing.error();
   // A partition's copy does not count.
   if (get_shard_id(creation.inode.id) != services.shard.get_id()) return {};
-  return services.shard.get_quotas().check_inode_growth(context.transaction, creation.inode,
-                                                        {.file_count = 1});
+  // A directory from the trash has extended attributes.
+  const uint64_t xattr_bytes = creation.inode.charged_xattr_bytes;
+  return services.shard.get_quotas().check_inode_growth(
+      context.transaction, creation.inode,
+      {.byte_count = xattr_bytes, .file_count = 1, .stored_bytes = xattr_bytes});
 }
 
 void apply_change(Namespace& services, RequestContext& context, const DirectoryUpdate& update);
@@ -255,7 +258,7 @@ void apply_link_change(Namespace& services, RequestContext& context, Inode& inod
     inode.former_directory_id = change.removed_link->directory_id;
     // A client that has crashed must not block the quota for its whole retention.
     inode.size_at_unlink =
-        services.lifetime.may_be_open_in_live_session(inode.id) ? 0 : inode.contents.layout.size;
+        services.lifetime.has_known_live_open(inode.id) ? 0 : inode.contents.layout.size;
     services.lifetime.release_unlinked(context.transaction, inode);
     return;
   }

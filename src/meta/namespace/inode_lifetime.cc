@@ -391,8 +391,11 @@ bool InodeLifetime::may_be_open(InodeId inode_id) const {
 }
 
 bool InodeLifetime::may_be_open_in_live_session(InodeId inode_id) const {
-  return !unreported_session_ids_.empty() ||
-         std::ranges::any_of(shard_.get_opens().list_sessions(inode_id),
+  return !unreported_session_ids_.empty() || has_known_live_open(inode_id);
+}
+
+bool InodeLifetime::has_known_live_open(InodeId inode_id) const {
+  return std::ranges::any_of(shard_.get_opens().list_sessions(inode_id),
                              [this](SessionId session_id) { return !is_expired(session_id); });
 }
 

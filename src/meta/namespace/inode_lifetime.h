@@ -63,6 +63,8 @@ class InodeLifetime {
   bool may_be_open(InodeId inode_id) const;
   // The same without the opens that expired sessions retain.
   bool may_be_open_in_live_session(InodeId inode_id) const;
+  // The same by the stored and reported opens alone, also while sessions have not reported to a new leader.
+  bool has_known_live_open(InodeId inode_id) const;
   // Call it once every entry of this shard's inodes is recorded again after an override.
   void confirm_links();
   bool may_lack_links() const { return may_lack_links_; }

@@ -21,7 +21,6 @@ def get_used_bytes(cluster: Cluster) -> int:
     return int(cluster.run_json("quota", "get", "ridge:/")[0]["used_bytes"])
 
 
-@mark_known_issue("the creation of a directory checks only the file count of its quotas")
 def test_restored_directory_needs_room_for_its_attributes(start_cluster) -> None:
     cluster = start_cluster(storage_count=2, has_trash=True)
     root = cluster.mount()
@@ -32,15 +31,14 @@ def test_restored_directory_needs_room_for_its_attributes(start_cluster) -> None
     charged_bytes = get_used_bytes(cluster)
     directory.rmdir()
     create_sparse_file(root / "filler", LIMIT_BYTES - charged_bytes + 1)
-    result = cluster.run("trash", "restore", directory, exit_code=None)
-    check_outcome(b"quota exceeded" in result.stderr, True)
+    result = cluster.run("trash", "restore", directory, exit_code=3)
+    assert b"quota exceeded" in result.stderr
     os.truncate(root / "filler", LIMIT_BYTES - charged_bytes)
     cluster.run("trash", "restore", directory)
     assert os.getxattr(directory, "user.large") == bytes(60_000)
     assert get_used_bytes(cluster) == LIMIT_BYTES
 
 
-@mark_known_issue("a new leader takes every file for open until all sessions have reported")
 def test_removal_after_a_failover_frees_the_quota_beside_a_dead_mount(
         start_cluster, mount_point: Path) -> None:
     cluster = start_cluster(storage_count=2)
@@ -52,7 +50,7 @@ def test_removal_after_a_failover_frees_the_quota_beside_a_dead_mount(
     cluster.run_local("kill", "meta-0")
     cluster.run_local("start", "meta-0")
     cluster.run("rm", "ridge:/removed")
-    check_outcome(get_used_bytes(cluster), 0)
+    assert get_used_bytes(cluster) == 0
 
 
 @pytest.mark.parametrize("is_mirror_current", [True, False])
