@@ -257,8 +257,7 @@ void apply_link_change(Namespace& services, RequestContext& context, Inode& inod
   if (links.empty()) {
     inode.former_directory_id = change.removed_link->directory_id;
     // A client that has crashed must not block the quota for its whole retention.
-    inode.size_at_unlink =
-        services.lifetime.has_known_live_open(inode.id) ? 0 : inode.contents.layout.size;
+    inode.size_at_unlink = services.lifetime.has_known_live_open(inode.id) ? 0 : inode.contents.layout.size;
     services.lifetime.release_unlinked(context.transaction, inode);
     return;
   }
