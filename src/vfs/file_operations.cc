@@ -527,11 +527,12 @@ Task<Status> handle_fallocate(Request& request, uint64_t handle_id, int mode, By
   const auto handle = get_handle(request, handle_id);
   const auto tracking = request.get_context().page_cache.track_locked_request(handle->leased_inode_id);
   const Credentials credentials = request.get_credentials();
+  // The kernel ignores new sizes until the reply, so the refresh after an abandoned change must be deferred.
+  const InodeRefresher::ResizeScope scope(request.get_context().refresher, handle->file.get_inode_id());
+  request.get_context().refresher.record_resize(handle->file.get_inode_id());
   co_await request.begin_file_change(handle->leased_inode_id);
   if ((mode & FALLOC_FL_PUNCH_HOLE) == 0)
     RIDGE_CO_TRY(co_await request.run_until_abandoned(handle->file.check_space(range)));
-  const InodeRefresher::ResizeScope scope(request.get_context().refresher, handle->file.get_inode_id());
-  request.get_context().refresher.record_resize(handle->file.get_inode_id());
   RIDGE_CO_TRY(co_await prepare_change(request, handle->file));
   if ((mode & ~FALLOC_FL_KEEP_SIZE) != 0) {
     RIDGE_CO_TRY(co_await request.get_context().page_cache.run_punch(

@@ -108,6 +108,19 @@ def test_truncation_with_a_dirty_page_follows_a_killed_truncation(cluster):
     assert path.stat().st_size == PAGE_SIZE + 7
 
 
+def test_extending_fallocate_follows_a_killed_change(cluster):
+    path = cluster.mount() / "file"
+    source = f"os.posix_fallocate(descriptor, 0, {3 * PAGE_SIZE})"
+    with start_python(CALLER_SCRIPT, path, "", source) as allocator:
+        assert allocator.stdout.readline() == "ready\n"
+        with kill_during_call(cluster, "meta", path, "", "os.ftruncate(descriptor, 1000)"):
+            print(file=allocator.stdin, flush=True)
+            assert allocator.stdout.readline() == "calling\n"
+            wait_for_blocked_request(allocator)
+        assert allocator.wait(COMMAND_TIMEOUT_S) == 0
+    assert path.stat().st_size == 3 * PAGE_SIZE
+
+
 @mark_known_issue("the kernel keeps its dirty pages after a failed truncation, and writes them back")
 def test_killed_truncation_removes_earlier_stores(cluster):
     path = cluster.mount() / "file"
