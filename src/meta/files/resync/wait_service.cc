@@ -39,7 +39,10 @@ WaitForShardReply WaitService::assess_wait(const WaitForShardRequest& request) {
   if (lengths == nullptr) return reply;
   const auto get_length = [&](QueueSection section) { return (*lengths)[to_integer(section)]; };
   if (request.is_repair_only) {
-    reply.pending_file_count = counts.repairing_file_count;
+    // A file with a damaged inode leaves the runnable sections without a change of the first counter.
+    reply.pending_file_count =
+        std::min(counts.repairing_file_count,
+                 counts.exposed_queue_length + counts.redundant_queue_length + counts.retrying_file_count);
     reply.unplaceable_file_count = counts.unplaceable_repair_file_count;
   } else {
     reply.pending_file_count = get_length(QueueSection::kExposed) + get_length(QueueSection::kRedundant) +
@@ -61,6 +64,16 @@ WaitForShardReply WaitService::assess_wait(const WaitForShardRequest& request) {
        (state_.map_tracker.count_unchecked_targets() == 0 && state_.transfers.get_transfers().empty() &&
         !has_pages_to_repair(state_.changes, state_.shard.get_map())));
   return reply;
+}
+
+uint64_t WaitService::count_quarantined_files() {
+  const absl::btree_set<InodeId>* inode_ids = find_quarantined_inode_ids();
+  if (inode_ids == nullptr) return 0;
+  // A load can add to the set.
+  return std::ranges::count_if(absl::btree_set<InodeId>(*inode_ids), [this](InodeId inode_id) {
+    const BackgroundTransaction transaction(state_.leadership);
+    return !state_.shard.get_inodes().load(*transaction, inode_id).has_error_code(ErrorCode::kStaleHandle);
+  });
 }
 
 Task<uint64_t> WaitService::count_merely_unsaved_files(bool is_repair_only) {
@@ -119,6 +132,11 @@ Task<Result<WaitForShardReply>> WaitService::wait_for_shard(const Identity& /*id
     reply.lost_file_count -= std::min(reply.lost_file_count, unsaved_count);
     reply.failed_save_file_count += unsaved_count;
   }
+  // The quarantined files that needed resync are parked as lost, but their layouts do not say so.
+  if (const uint64_t parked_count = state_.totals.get().counts.lost_queue_length;
+      reply.is_finished && !request.is_repair_only && !request.is_for_maintenance && parked_count > 0)
+    reply.lost_file_count =
+        std::max(reply.lost_file_count, std::min(parked_count, count_quarantined_files()));
   if (reply.is_finished) co_await wait_for_earlier_commits(state_.leadership);
   co_return reply;
 }
