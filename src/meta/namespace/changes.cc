@@ -83,6 +83,12 @@ Status check_change(Namespace& services, RequestContext& context, const LinkChan
     if (change.removed_link) return {};
     return make_error(ErrorCode::kNotFound, "inode {} no longer exists", change.inode_id);
   }
+  if (inode.has_error_code(ErrorCode::kCorrupt) && !change.added_link) {
+    // Only root passes the check of an inode whose owner is unknown.
+    if (change.requires_ownership)
+      RIDGE_TRY(check_owner(context.caller, InodeTable::salvage_inode(context.transaction, change.inode_id)));
+    return services.files.check_damaged_file_deletion(context.transaction, change.inode_id);
+  }
   RIDGE_TRY(inode);
   if (change.added_link && !inode->directory)
     RIDGE_TRY(check_link_quota(services.shard, context.transaction, *inode, change));
@@ -102,6 +108,8 @@ Status check_change(Namespace& services, RequestContext& context, const LinkChan
 
 void apply_change(Namespace& services, RequestContext& context, const LinkChange& change) {
   Result<Inode> inode = services.shard.get_inodes().load(context.transaction, change.inode_id);
+  if (inode.has_error_code(ErrorCode::kCorrupt) && change.removed_link && !change.added_link)
+    services.lifetime.unlink_damaged_inode(context.transaction, change.inode_id, *change.removed_link);
   if (inode && (!inode->is_trashed || change.added_link))
     apply_link_change(services, context, *inode, change);
 }
@@ -115,8 +123,11 @@ Status check_change(Namespace& services, RequestContext& context, const Director
   if (!existing.has_error_code(ErrorCode::kStaleHandle)) return existing.error();
   // A partition's copy does not count.
   if (get_shard_id(creation.inode.id) != services.shard.get_id()) return {};
-  return services.shard.get_quotas().check_inode_growth(context.transaction, creation.inode,
-                                                        {.file_count = 1});
+  // A directory from the trash has extended attributes.
+  const uint64_t xattr_bytes = creation.inode.charged_xattr_bytes;
+  return services.shard.get_quotas().check_inode_growth(
+      context.transaction, creation.inode,
+      {.byte_count = xattr_bytes, .file_count = 1, .stored_bytes = xattr_bytes});
 }
 
 void apply_change(Namespace& services, RequestContext& context, const DirectoryUpdate& update);
@@ -246,8 +257,7 @@ void apply_link_change(Namespace& services, RequestContext& context, Inode& inod
   if (links.empty()) {
     inode.former_directory_id = change.removed_link->directory_id;
     // A client that has crashed must not block the quota for its whole retention.
-    inode.size_at_unlink =
-        services.lifetime.may_be_open_in_live_session(inode.id) ? 0 : inode.contents.layout.size;
+    inode.size_at_unlink = services.lifetime.has_known_live_open(inode.id) ? 0 : inode.contents.layout.size;
     services.lifetime.release_unlinked(context.transaction, inode);
     return;
   }
