@@ -95,8 +95,10 @@ Status check_majority_remains(const ClusterMap& map, const std::vector<MetaNodeI
 // Each wait can take hours, and another node can fail meanwhile. So they are repeated until the conditions of
 // all hold together. `stopped_ids` and `name` are those of check_majority_remains().
 Task<Result<WaitResult>> wait_for_redundancy(std::vector<MetaNodeId> stopped_ids, std::string name,
+                                             std::vector<std::string> server_names,
                                              ClusterConnection& connection, WaitOptions options) {
   options.is_for_maintenance = true;
+  options.stopped_server_names = std::move(server_names);
   while (true) {
     if (!stopped_ids.empty()) RIDGE_CO_TRY(co_await wait_for_metadata_health(connection, options.deadline));
     const std::shared_ptr<const ClusterMap> map = connection.get_map();
@@ -138,7 +140,8 @@ Task<Result<ExitCode>> run_wait_to_stop(std::shared_ptr<ServerSelection> selecti
                          "no node is named {:?}; see 'ridge server list' and 'ridge metadata list'",
                          names.front());
   }
-  co_return co_await run_cluster_wait(std::bind_front(wait_for_redundancy, meta_node_ids, name), context);
+  co_return co_await run_cluster_wait(std::bind_front(wait_for_redundancy, meta_node_ids, name, names),
+                                      context);
 }
 
 // Fails if no node answers.
