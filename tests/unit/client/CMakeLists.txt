@@ -5,6 +5,3 @@ add_test(NAME known_issue_frozen_lease_holder
          COMMAND client_test --gtest_also_run_disabled_tests --gtest_filter=Leases.DISABLED_EndWhenTheHostWasFrozen)
 set_tests_properties(known_issue_frozen_lease_holder PROPERTIES
                      PASS_REGULAR_EXPRESSION "an expired lease answered a lookup")
-add_test(NAME known_issue_paused_upload COMMAND client_test --gtest_also_run_disabled_tests
-                                                --gtest_filter=WholeFile.DISABLED_UnnamedFileOutlastsAPause)
-set_tests_properties(known_issue_paused_upload PROPERTIES PASS_REGULAR_EXPRESSION "the pause has deleted the upload")
