@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <fstream>
 #include <iterator>
+#include <set>
 #include <sstream>
 #include <thread>
 
@@ -103,7 +104,7 @@ std::optional<std::vector<InodeId>> ProcInspector::list_open_files(pid_t thread_
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
        !error && entry != end; entry.increment(error)) {
-    struct statx status{};
+    struct statx status {};
     // With this flag the kernel sends no request.
     if (::statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0) {
       if (makedev(status.stx_dev_major, status.stx_dev_minor) == device_id_)
@@ -116,6 +117,32 @@ std::optional<std::vector<InodeId>> ProcInspector::list_open_files(pid_t thread_
   }
   if (error && !has_thread_ended(thread_id)) return std::nullopt;
   return inode_ids;
+}
+
+std::optional<std::vector<uint32_t>> ProcInspector::list_ancestor_users(pid_t thread_id) {
+  // FUSE reports a thread outside the mount's PID namespace as 0.
+  if (thread_id == 0) return std::nullopt;
+  std::set<uint32_t> user_ids;
+  // It survives `sudo`, `su` and the exit of the parent. The ancestors have the same, or are a login service.
+  if (uint32_t login_id = 0; std::ifstream(fmt::format("/proc/{}/loginuid", thread_id)) >> login_id)
+    user_ids.insert(login_id);
+  std::set<pid_t> visited_ids = {0};
+  for (std::vector<pid_t> pending_ids = {thread_id}; !pending_ids.empty();) {
+    const pid_t process_id = pending_ids.back();
+    pending_ids.pop_back();
+    if (!visited_ids.insert(process_id).second) continue;
+    std::istringstream status = read_thread_status(process_id);
+    if (status.view().empty() && !has_thread_ended(process_id)) return std::nullopt;
+    for (std::string name, values; status >> name && std::getline(status, values);) {
+      if (name == "Uid:") {
+        std::istringstream fields(values);
+        user_ids.insert(std::istream_iterator<uint32_t>(fields), {});
+      } else if (name == "PPid:" || name == "NSpgid:" || name == "NSsid:") {
+        pending_ids.push_back(std::stoi(values));
+      }
+    }
+  }
+  return std::vector(user_ids.begin(), user_ids.end());
 }
 
 Task<std::string> ProcInspector::read_job_id(pid_t thread_id) {

@@ -56,6 +56,7 @@ class ProcInspector final : public CallerInspector {
   PendingSignals read_pending_signals(pid_t thread_id) override;
   bool has_descriptor_table(pid_t thread_id) override;
   std::optional<std::vector<InodeId>> list_open_files(pid_t thread_id) override;
+  std::optional<std::vector<uint32_t>> list_ancestor_users(pid_t thread_id) override;
   Task<std::string> read_job_id(pid_t thread_id) override;
   bool has_thread_ended(pid_t thread_id) override;
 

@@ -1,5 +1,7 @@
 #include "vfs/lock_dependents.h"
 
+#include "client/namespace/lock_coverage.h"
+
 namespace ridge {
 namespace {
 
@@ -9,21 +11,45 @@ constexpr Duration kInspectionInterval = 5s;
 
 }  // namespace
 
+template <typename Id>
+bool LockDependents::renew_inspection(Inspection<Id>& inspection, uint32_t user_id) const {
+  if (inspection.user_id == user_id && get_time() < inspection.expiry_time &&
+      inspection.max_locked_handle_id == max_locked_handle_id_)
+    return false;
+  inspection = {user_id, get_time() + kInspectionInterval, max_locked_handle_id_};
+  return true;
+}
+
 void LockDependents::record_request(pid_t thread_id, uint32_t user_id) {
+  if (!client_.get_shard_caller().get_lock_fences().has_fences()) return;
+  record_descriptors(thread_id, user_id);
+  record_ancestors(thread_id, user_id);
+}
+
+void LockDependents::record_descriptors(pid_t thread_id, uint32_t user_id) {
   LockFences& fences = client_.get_shard_caller().get_lock_fences();
   if (thread_id == 0 || !fences.has_locks_of_other_users(user_id)) return;
-  Inspection& inspection = inspections_.find_or_insert(thread_id);
-  auto& inode_ids = inspection.inherited_inode_ids;
-  if (inspection.user_id != user_id || get_time() >= inspection.expiry_time ||
-      inspection.max_locked_handle_id != max_locked_handle_id_) {
-    inspection = {user_id, get_time() + kInspectionInterval, max_locked_handle_id_,
-                  inspector_.list_open_files(thread_id)};
+  Inspection<InodeId>& inspection = inherited_files_.find_or_insert(thread_id);
+  auto& inode_ids = inspection.ids;
+  if (renew_inspection(inspection, user_id)) {
+    inode_ids = inspector_.list_open_files(thread_id);
     if (inode_ids)
       std::erase_if(*inode_ids,
                     [&](InodeId id) { return !client_.is_open_only_by_other_users(id, user_id); });
   }
   for (const InodeId inode_id : inode_ids ? *inode_ids : fences.list_locked_files())
     fences.add_dependent_user(inode_id, user_id);
+}
+
+void LockDependents::record_ancestors(pid_t thread_id, uint32_t user_id) {
+  LockFences& fences = client_.get_shard_caller().get_lock_fences();
+  for (const uint32_t lock_user_id : fences.list_lock_users()) {
+    if (is_user_covered(user_id, lock_user_id)) continue;
+    Inspection<uint32_t>& inspection = ancestor_users_.find_or_insert(thread_id);
+    if (renew_inspection(inspection, user_id)) inspection.ids = inspector_.list_ancestor_users(thread_id);
+    if (!inspection.ids || std::ranges::count(*inspection.ids, lock_user_id) > 0)
+      fences.add_delegate(user_id, lock_user_id);
+  }
 }
 
 }  // namespace ridge

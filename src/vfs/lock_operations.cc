@@ -195,6 +195,21 @@ Task<> cancel_lock_wait(NamespaceClient& names, InodeId inode_id, FileLock lock)
   co_await with_timeout(kLockCheckTimeout, names.wait_for_lock(make_lock_credentials(), inode_id, lock));
 }
 
+void record_lock_users(const Request& request, const FileHandle& handle, uint64_t handle_id) {
+  MountContext& context = request.get_context();
+  context.lock_dependents.record_lock(handle_id);
+  // The opener may still have the descriptor, and LockDependents passes over it.
+  if (handle.opening_user_id != request.get_user_id())
+    get_lock_fences(context).add_dependent_user(handle.leased_inode_id, handle.opening_user_id);
+  // A store into an existing mapping sends no request.
+  const auto& mapped_ids = context.page_cache.get_mapped_inode_ids();
+  if (mapped_ids.empty() || request.get_user_id() == kRootUserId) return;
+  for (const auto& [other_id, other] : context.files.get_entries()) {
+    if (other->opening_user_id != request.get_user_id() && mapped_ids.contains(other->leased_inode_id))
+      context.lock_dependents.record_ancestors(other->opening_thread_id, other->opening_user_id);
+  }
+}
+
 Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, bool should_wait) {
   MountContext& context = request.get_context();
   const std::shared_ptr<FileHandle> handle = context.files.get(handle_id);
@@ -205,10 +220,7 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
   co_await prepare_lock(request, file);
   for (bool is_retry = false;; is_retry = true) {
     const Status status = co_await try_lock(request, file, handle_id, lock);
-    if (status) context.lock_dependents.record_lock(handle_id);
-    // The opener may still have the descriptor, and LockDependents passes over it.
-    if (status && handle->opening_user_id != request.get_user_id())
-      get_lock_fences(context).add_dependent_user(file.get_inode_id(), handle->opening_user_id);
+    if (status) record_lock_users(request, *handle, handle_id);
     if (status && is_retry && !should_wait && lock.kind == LockKind::kFlock)
       co_return co_await undo_flock_after_resize(request, file.get_inode_id(), lock, initial_size);
     if (!status.has_error_code(ErrorCode::kWouldBlock)) co_return status;

@@ -12,8 +12,8 @@ inline constexpr uint32_t kRootUserId = 0;
 // which `user_id` itself depends. No file has this id.
 inline constexpr InodeId kReadWithoutLockedFile{UINT64_MAX};
 
-// True if a lock of `lock_user_id` guards the changes of `user_id`. A process changes its uid only through
-// root, so root may act for any user, and any user for root.
+// True if a lock of `lock_user_id` guards the changes of `user_id`. Root may act for any user, and any
+// user for root.
 inline bool is_user_covered(uint32_t user_id, uint32_t lock_user_id) {
   return user_id == lock_user_id || user_id == kRootUserId || lock_user_id == kRootUserId;
 }

@@ -36,9 +36,10 @@ void LockFences::append_user_fences(uint32_t user_id, std::vector<SessionFence>&
 std::vector<SessionFence> LockFences::list_fences(uint32_t user_id, InodeId inode_id) const {
   std::vector<SessionFence> fences;
   if (!has_fences()) return fences;
-  UserIds user_ids = {user_id};
+  UserIds acting_user_ids = inode_id == kReadWithoutLockedFile ? UserIds() : list_writers_(inode_id);
+  insert_user_id(acting_user_ids, user_id);
+  UserIds user_ids = acting_user_ids;
   if (inode_id != kReadWithoutLockedFile) {
-    for (const uint32_t writer_id : list_writers_(inode_id)) insert_user_id(user_ids, writer_id);
     if (std::ranges::count(user_ids, kRootUserId) > 0) {
       // All locks cover root's changes.
       for (const auto& [dependency, file_count] : file_counts_) insert_user_id(user_ids, dependency.user_id);
@@ -53,6 +54,11 @@ std::vector<SessionFence> LockFences::list_fences(uint32_t user_id, InodeId inod
     }
     // Root's locks cover all changes.
     insert_user_id(user_ids, kRootUserId);
+  }
+  for (const auto& [delegate_id, lock_user_id] : delegations_) {
+    if (std::ranges::count(acting_user_ids, delegate_id) > 0 &&
+        !RIDGE_IS_BUG_PLANTED("delegate-is-not-fenced"))
+      insert_user_id(user_ids, lock_user_id);
   }
   for (const uint32_t covering_user_id : user_ids) append_user_fences(covering_user_id, fences);
   if (const auto file = files_.find(inode_id); file != files_.end()) {
@@ -87,13 +93,38 @@ void LockFences::add_dependent_user(InodeId inode_id, uint32_t user_id) {
     add_dependency(file->second, {user_id, dependency.lock_user_id, dependency.holder});
 }
 
+LockFences::UserIds LockFences::list_lock_users() const {
+  UserIds user_ids;
+  for (auto entry = file_counts_.begin(); entry != file_counts_.end();
+       entry = file_counts_.upper_bound({user_ids.back(), UINT32_MAX, {ShardId{UINT32_MAX}, UINT64_MAX}}))
+    user_ids.push_back(entry->first.user_id);
+  for (const auto& [shard_id, holders] : inherited_holders_) {
+    for (const LockHolder& holder : holders) {
+      if (holder.user_id) insert_user_id(user_ids, *holder.user_id);
+    }
+  }
+  return user_ids;
+}
+
+void LockFences::remove_ended_delegations() {
+  if (delegations_.empty()) return;
+  const UserIds lock_user_ids = list_lock_users();
+  absl::erase_if(delegations_, [&](const auto& delegation) {
+    return std::ranges::count(lock_user_ids, delegation.second) == 0;
+  });
+}
+
 LockFences::UserIds LockFences::list_dependent_users(InodeId inode_id, UserIds lock_user_ids) const {
-  const auto file = files_.find(inode_id);
-  if (file == files_.end()) return lock_user_ids;
-  UserIds user_ids = lock_user_ids;
-  for (const Dependency& dependency : file->second.dependencies) {
-    if (std::ranges::count(lock_user_ids, dependency.lock_user_id) > 0)
-      insert_user_id(user_ids, dependency.user_id);
+  UserIds direct_user_ids = lock_user_ids;
+  if (const auto file = files_.find(inode_id); file != files_.end()) {
+    for (const Dependency& dependency : file->second.dependencies) {
+      if (std::ranges::count(lock_user_ids, dependency.lock_user_id) > 0)
+        insert_user_id(direct_user_ids, dependency.user_id);
+    }
+  }
+  UserIds user_ids = direct_user_ids;
+  for (const auto& [delegate_id, lock_user_id] : delegations_) {
+    if (std::ranges::count(direct_user_ids, lock_user_id) > 0) insert_user_id(user_ids, delegate_id);
   }
   return user_ids;
 }
@@ -145,11 +176,13 @@ void LockFences::remove_fence(InodeId inode_id) {
     const auto count = file_counts_.find(dependency);
     if (--count->second == 0) file_counts_.erase(count);
   }
+  remove_ended_delegations();
 }
 
 void LockFences::set_inherited_holders(ShardId shard_id, std::vector<LockHolder> holders) {
   inherited_holders_.erase(shard_id);
   if (!holders.empty()) inherited_holders_[shard_id] = std::move(holders);
+  remove_ended_delegations();
   unknown_shard_ids_.erase(shard_id);
   inherited_holders_changed_.notify_all();
 }

@@ -13,10 +13,10 @@
 namespace ridge {
 
 // The locks on which this client's changes may depend. A user depends on the locks that it has taken, and on
-// those of add_dependent_user(). Changes also depend on the locks that cover their user (lock_coverage.h).
-// Each mutation carries the fences of all locks on which its users depend, so
-// the shards refuse it from the loss of a lock until its release. The buffered writes of these users must
-// therefore be saved before each release.
+// those of add_dependent_user() and add_delegate(). Changes also depend on the locks that cover their user
+// (lock_coverage.h). Each mutation carries the fences of all locks on which its users depend, so the shards
+// refuse it from the loss of a lock until its release. The buffered writes of these users must therefore be
+// saved before each release.
 class LockFences {
  public:
   using UserIds = absl::InlinedVector<uint32_t, 2>;
@@ -36,7 +36,12 @@ class LockFences {
   std::vector<InodeId> list_locked_files() const;
   // Until the file has no lock, `user_id` depends on the locks that its present lock users have on its shard.
   void add_dependent_user(InodeId inode_id, uint32_t user_id);
-  // Returns `lock_user_ids`, and the users that depend on their locks through the file.
+  // Returns the users that have taken, inherited or depend on a lock, without mere delegates.
+  UserIds list_lock_users() const;
+  // Until `lock_user_id` leaves list_lock_users(), `user_id` depends on all locks on which that user does.
+  void add_delegate(uint32_t user_id, uint32_t lock_user_id) { delegations_.emplace(user_id, lock_user_id); }
+  // Returns `lock_user_ids`, the users that depend on their locks through the file, and the delegates of
+  // both.
   UserIds list_dependent_users(InodeId inode_id, UserIds lock_user_ids) const;
 
   // For SetLockRequest::holder_id. Zero if the file has no lock.
@@ -75,6 +80,7 @@ class LockFences {
   };
 
   void record_fence(const SessionFence& fence);
+  void remove_ended_delegations();
   void add_dependency(File& file, const Dependency& dependency);
   SessionFence restrict_to_user(SessionFence fence, uint32_t lock_user_id) const;
   void append_user_fences(uint32_t user_id, std::vector<SessionFence>& fences) const;
@@ -82,7 +88,8 @@ class LockFences {
   const ClusterConnection& connection_;
   std::function<UserIds(InodeId)> list_writers_ = [](InodeId) { return UserIds(); };
   absl::btree_map<InodeId, File> files_;
-  absl::btree_map<Dependency, size_t> file_counts_;  // Of `files_`.
+  absl::btree_map<Dependency, size_t> file_counts_;             // Of `files_`.
+  absl::btree_set<std::pair<uint32_t, uint32_t>> delegations_;  // The arguments of add_delegate().
   absl::btree_map<HolderKey, SessionFence> newest_fences_;
   uint64_t acquisition_count_ = 0;
   absl::btree_map<ShardId, std::vector<LockHolder>> inherited_holders_;

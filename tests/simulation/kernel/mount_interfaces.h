@@ -86,6 +86,9 @@ class SimulatedInspector final : public CallerInspector {
   std::optional<std::vector<InodeId>> list_open_files(pid_t /*thread_id*/) override {
     return std::vector<InodeId>();
   }
+  std::optional<std::vector<uint32_t>> list_ancestor_users(pid_t /*thread_id*/) override {
+    return std::vector<uint32_t>();
+  }
   Task<std::string> read_job_id(pid_t /*thread_id*/) override { co_return ""; }
 
   bool has_thread_ended(pid_t thread_id) override { return !kernel_.threads.contains(thread_id); }
