@@ -172,21 +172,24 @@ Task<Result<std::optional<FileLock>>> find_conflict(Request& request, InodeId in
 }
 
 // HDF5 uses the size from before its non-blocking flock. A request that was refused at first must therefore
-// not succeed after the holder has resized the file.
-Task<Status> undo_flock_after_resize(const Request& request, InodeId inode_id, FileLock lock,
-                                     uint64_t initial_size) {
-  MountContext& context = request.get_context();
-  const auto reply = co_await context.client.get_namespace().get_inode(make_lock_credentials(), inode_id);
-  Status status = Error{ErrorCode::kWouldBlock, "the file was locked when the request began"};
-  if (reply) {
-    Attributes attributes = reply->attributes;
-    context.client.apply_buffered_writes(attributes);
-    if (attributes.size == initial_size && !request.is_abandoned()) co_return {};
-  } else {
-    status = reply.error();
-  }
-  RIDGE_CO_ASSIGN(const bool is_undone, co_await context.locks.undo_flock(inode_id, lock));
-  co_return is_undone ? status : Status();
+// not succeed after the holder has resized the file. This check must not hold the lock, or it would refuse
+// other requests on behalf of one that fails.
+Task<Result<bool>> has_size_changed(MountContext& context, InodeId inode_id, uint64_t initial_size) {
+  RIDGE_CO_ASSIGN(InodeReply reply,
+                  co_await context.client.get_namespace().get_inode(make_lock_credentials(), inode_id));
+  context.client.apply_buffered_writes(reply.attributes);
+  co_return reply.attributes.size != initial_size;
+}
+
+// Returns true if a refused non-blocking request may be repeated.
+Task<Result<bool>> has_conflict_ended(Request& request, InodeId inode_id, FileLock lock,
+                                      uint64_t initial_size) {
+  RIDGE_CO_ASSIGN(const std::optional<FileLock> conflict, co_await find_conflict(request, inode_id, lock));
+  if (conflict) co_return false;
+  if (lock.kind != LockKind::kFlock) co_return true;
+  RIDGE_CO_ASSIGN(const bool is_resized,
+                  co_await has_size_changed(request.get_context(), inode_id, initial_size));
+  co_return !is_resized;
 }
 
 // Without it, the next owner would wait until the offer to this waiter has expired.
@@ -221,8 +224,6 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
   for (bool is_retry = false;; is_retry = true) {
     const Status status = co_await try_lock(request, file, handle_id, lock);
     if (status) record_lock_users(request, *handle, handle_id);
-    if (status && is_retry && !should_wait && lock.kind == LockKind::kFlock)
-      co_return co_await undo_flock_after_resize(request, file.get_inode_id(), lock, initial_size);
     if (!status.has_error_code(ErrorCode::kWouldBlock)) co_return status;
     if (should_wait) {
       NamespaceClient& names = request.get_namespace();
@@ -232,16 +233,15 @@ Task<Status> handle_setlk(Request& request, uint64_t handle_id, FileLock lock, b
         context.background_tasks.spawn(cancel_lock_wait(names, file.get_inode_id(), lock));
         co_return wait_status;
       }
-    } else if (lock.kind == LockKind::kFlock && !is_retry) {
-      co_await sleep_for(kReleaseDelay);
-    } else if (lock.mode == LockMode::kExclusive && !request.is_abandoned()) {
-      RIDGE_CO_ASSIGN(const std::optional<FileLock> conflict,
-                      co_await find_conflict(request, file.get_inode_id(), lock));
-      if (conflict) co_return status;
-      request.mark_as_lock_change(/*is_lock_wait=*/false);
-    } else {
-      co_return status;
+      continue;
     }
+    const bool may_await_release = lock.kind == LockKind::kFlock && !is_retry;
+    if (may_await_release) co_await sleep_for(kReleaseDelay);
+    if ((!may_await_release && lock.mode == LockMode::kShared) || request.is_abandoned()) co_return status;
+    RIDGE_CO_ASSIGN(const bool should_retry,
+                    co_await has_conflict_ended(request, file.get_inode_id(), lock, initial_size));
+    if (!should_retry) co_return status;
+    request.mark_as_lock_change(/*is_lock_wait=*/false);
   }
 }
 

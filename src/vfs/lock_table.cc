@@ -69,7 +69,6 @@ Task<Status> LockTable::try_lock(InodeId inode_id, uint64_t handle_id, FileLock 
   Status status = co_await names_.set_lock(make_lock_credentials(user_id), inode_id, lock);
   if (status && acquisition_handler_) status = co_await acquisition_handler_(get_shard_id(inode_id));
   if (status && !is_abandoned()) {
-    owner->is_relocked = lock.kind == LockKind::kFlock && !owner->get_locked_ranges().empty();
     owner->remove_ranges(ranges);
     owner->ranges_by_handle[handle_id] = unite_ranges(owner->ranges_by_handle[handle_id], ranges);
     if (lock.mode == LockMode::kExclusive)
@@ -101,19 +100,6 @@ Task<Status> LockTable::try_lock(InodeId inode_id, uint64_t handle_id, FileLock 
 Task<Status> LockTable::unlock_range(InodeId inode_id, FileLock lock) {
   const OwnerReference owner(*this, {inode_id, lock});
   const Semaphore::Permit permit = co_await owner->mutex.acquire();
-  co_return co_await release_range(owner, lock);
-}
-
-Task<Result<bool>> LockTable::undo_flock(InodeId inode_id, FileLock lock) {
-  const OwnerReference owner(*this, {inode_id, lock});
-  const Semaphore::Permit permit = co_await owner->mutex.acquire();
-  if (owner->is_relocked) co_return false;
-  lock.mode = LockMode::kUnlocked;
-  RIDGE_CO_TRY(co_await release_range(owner, lock));
-  co_return true;
-}
-
-Task<Status> LockTable::release_range(const OwnerReference& owner, FileLock lock) {
   owner->remove_ranges(get_lock_ranges(lock));
   if (get_lock_ranges(lock) == get_lock_ranges({})) owner->ranges_by_handle.clear();
   owner->pending_releases.push_back(lock);

@@ -32,8 +32,6 @@ class LockTable {
   Task<Status> try_lock(InodeId inode_id, uint64_t handle_id, FileLock lock, uint32_t user_id,
                         std::function<bool()> is_abandoned);
   Task<Status> unlock_range(InodeId inode_id, FileLock lock);
-  // Releases a new flock, unless its owner has made another successful request for it. Returns false then.
-  Task<Result<bool>> undo_flock(InodeId inode_id, FileLock lock);
   Task<Status> unlock_handle(InodeId inode_id, uint64_t handle_id);
 
   // Returns the strongest mode that the owner of `lock` holds in its range.
@@ -71,7 +69,6 @@ class LockTable {
     LockFences::UserIds user_ids;
     std::deque<FileLock> pending_releases;  // The unlocks and downgrades that the shard has not confirmed.
     bool is_retrying = false;
-    bool is_relocked = false;  // The last successful flock found the lock already held by this owner.
     uint32_t reference_count = 0;
     Semaphore mutex{1};
   };
@@ -81,7 +78,6 @@ class LockTable {
   std::vector<OwnerKey> list_owners(InodeId inode_id, uint64_t handle_id) const;
   // The caller holds the owner's mutex.
   Task<Status> send_pending_releases(const OwnerReference& owner);
-  Task<Status> release_range(const OwnerReference& owner, FileLock lock);
   Task<> retry_pending_releases(OwnerKey key);
 
   NamespaceClient& names_;

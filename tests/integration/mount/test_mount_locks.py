@@ -226,7 +226,6 @@ def test_refused_flock_keeps_the_lock_of_another_thread(directories):
             fcntl.flock(shared, fcntl.LOCK_UN)
 
 
-@mark_known_issue("the retry of a refused flock holds the lock during its size check", is_deterministic=False)
 def test_refused_flock_does_not_refuse_another_request(start_cluster, mount_point):
     cluster = start_cluster(storage_count=1)
     mount_process = mount_in_foreground(cluster, mount_point)
@@ -247,7 +246,7 @@ def test_refused_flock_does_not_refuse_another_request(start_cluster, mount_poin
                     is_refused = not try_lock(holder, "flock")
                 fcntl.flock(holder, fcntl.LOCK_UN)
                 # Only a successful `attempt` can justify the refusal.
-                check_outcome(not attempt.result() and is_refused, False)
+                assert attempt.result() or not is_refused
 
 
 @mark_known_issue("HDF5 uses the size from before its flock")
