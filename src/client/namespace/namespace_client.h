@@ -129,6 +129,7 @@ class NamespaceClient {
   using LockOwner = std::tuple<InodeId, LockKind, uint64_t>;
   void add_lock_owner(const LockOwner& owner);
   Task<> confirm_locks(ShardId shard_id);
+  MountIdentity get_mount_identity() const;
   Task<Status> register_lock_holder(Credentials credentials);
 
   ShardCaller& caller_;
