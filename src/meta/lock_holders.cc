@@ -36,7 +36,7 @@ LockHolders::LockHolders(Shard& shard) : shard_(shard) {
   scan_prefix(*transaction, make_key(KeyPrefix::kExtended, ExtendedKey::kLockHolder),
               [&](std::string_view key, std::string_view value) {
                 const auto session_id = take_key_component<SessionId>(key);
-                if (!key.empty()) return;  // It has the lost locks of one file.
+                if (!key.empty()) return;  // It has lost locks of one file.
                 records_[session_id] = decode_record<Record>(value);
                 if (records_[session_id].is_renewed_without_session) renewal_times_[session_id] = get_time();
               });

@@ -28,7 +28,7 @@ class LockHolders {
 
     uint64_t holder_id = 0;
     uint64_t recovery_count = 0;
-    // The files with a lost lock that has no user, and that its owner has not released.
+    // The records of LostLockTable with a lock that has no user.
     uint64_t lost_file_count = 0;
     uint64_t creation_time_s = 0;
     MountIdentity mount;
@@ -55,7 +55,7 @@ class LockHolders {
   // `record` is used if the session is no holder yet.
   void add_holder(Transaction& transaction, SessionId session_id, Record record);
   void erase_holder(Transaction& transaction, SessionId session_id);
-  // The users of the session's lost locks on one file change from `old_users` to `new_users`.
+  // The users of the session's lost locks in one record change from `old_users` to `new_users`.
   void replace_lost_file(Transaction& transaction, SessionId session_id, const UserSet& old_users,
                          const UserSet& new_users);
 

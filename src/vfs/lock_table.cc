@@ -65,6 +65,7 @@ Task<Status> LockTable::try_lock(InodeId inode_id, uint64_t handle_id, FileLock 
 
   const RangeList ranges = get_lock_ranges(lock);
   owner->ranges_by_handle.try_emplace(handle_id);
+  handle_owners_.emplace(handle_id, owner.get_key());
   insert_user_id(owner->user_ids, user_id);
   Status status = co_await names_.set_lock(make_lock_credentials(user_id), inode_id, lock);
   if (status && acquisition_handler_) status = co_await acquisition_handler_(get_shard_id(inode_id));
@@ -101,7 +102,10 @@ Task<Status> LockTable::unlock_range(InodeId inode_id, FileLock lock) {
   const OwnerReference owner(*this, {inode_id, lock});
   const Semaphore::Permit permit = co_await owner->mutex.acquire();
   owner->remove_ranges(get_lock_ranges(lock));
-  if (get_lock_ranges(lock) == get_lock_ranges({})) owner->ranges_by_handle.clear();
+  if (get_lock_ranges(lock) == get_lock_ranges({})) {
+    for (const auto& [handle_id, ranges] : std::exchange(owner->ranges_by_handle, {}))
+      handle_owners_.erase({handle_id, owner.get_key()});
+  }
   owner->pending_releases.push_back(lock);
   co_return co_await send_pending_releases(owner);
 }
@@ -113,6 +117,7 @@ Task<Status> LockTable::unlock_handle(InodeId inode_id, uint64_t handle_id) {
     const Semaphore::Permit permit = co_await owner->mutex.acquire();
     const auto entry = owner->ranges_by_handle.extract(handle_id);
     if (entry.empty()) continue;
+    handle_owners_.erase({handle_id, key});
     const FileLock lock{.kind = key.kind, .owner_id = key.owner_id};
     const RangeList ranges = owner->ranges_by_handle.empty() ? get_lock_ranges(lock) : entry.mapped();
     owner->remove_ranges(ranges);
@@ -159,10 +164,10 @@ LockFences::UserIds LockTable::list_handle_users(InodeId inode_id, uint64_t hand
 
 std::vector<LockTable::OwnerKey> LockTable::list_owners(InodeId inode_id, uint64_t handle_id) const {
   std::vector<OwnerKey> keys;
-  for (auto entry = owners_.lower_bound({inode_id, {}});
-       entry != owners_.end() && entry->first.inode_id == inode_id; ++entry) {
-    if (entry->second.ranges_by_handle.contains(handle_id)) keys.push_back(entry->first);
-  }
+  for (auto entry = handle_owners_.lower_bound({handle_id, {inode_id, {}}});
+       entry != handle_owners_.end() && entry->first == handle_id && entry->second.inode_id == inode_id;
+       ++entry)
+    keys.push_back(entry->second);
   return keys;
 }
 

@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "client/namespace/namespace_client.h"
 
@@ -83,6 +84,7 @@ class LockTable {
   NamespaceClient& names_;
   std::function<Task<Status>(ShardId)> acquisition_handler_;
   std::map<OwnerKey, Owner> owners_;
+  std::set<std::pair<uint64_t, OwnerKey>> handle_owners_;  // The keys of each `ranges_by_handle`.
   TaskGroup retry_tasks_;
 };
 

@@ -4,6 +4,7 @@
 #include "base/simulation_hooks.h"
 #include "meta/lock_holders.h"
 #include "meta/namespace/lock_queue.h"
+#include "meta/namespace/lost_lock_table.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
 
@@ -17,24 +18,8 @@ constexpr Duration kMaxOfferWait = 2s;
 constexpr size_t kMaxHolderCount = 16384;
 constexpr size_t kMinRetainedHolderCount = kMaxHolderCount / 4 * 3;
 
-std::string make_lost_lock_key(SessionId session_id, InodeId inode_id) {
-  return make_key(KeyPrefix::kExtended, ExtendedKey::kLockHolder, session_id, inode_id);
-}
-
-std::vector<HeldLock> load_lost_locks(Transaction& transaction, SessionId session_id, InodeId inode_id) {
-  return load_record<LockRecord>(transaction, make_lost_lock_key(session_id, inode_id))
-      .value_or(LockRecord{})
-      .locks;
-}
-
 std::optional<uint32_t> get_key_user_id(const Caller& caller) {
   return caller.is_user_key ? std::optional(caller.credentials.user_id) : std::nullopt;
-}
-
-LockHolders::UserSet list_lock_users(const std::vector<HeldLock>& locks) {
-  LockHolders::UserSet user_ids;
-  for (const HeldLock& held : locks) user_ids.insert(held.user_id);
-  return user_ids;
 }
 
 Status validate_lock(const FileLock& lock) {
@@ -107,18 +92,6 @@ std::vector<HeldLock> FileLocks::filter_live_locks(std::vector<HeldLock> locks) 
   return locks;
 }
 
-void FileLocks::replace_lost_locks(Transaction& transaction, InodeId inode_id, SessionId session_id,
-                                   const std::vector<HeldLock>& old_locks, std::vector<HeldLock> new_locks) {
-  if (new_locks == old_locks) return;
-  shard_.get_lock_holders().replace_lost_file(transaction, session_id, list_lock_users(old_locks),
-                                              list_lock_users(new_locks));
-  if (new_locks.empty()) {
-    transaction.erase(make_lost_lock_key(session_id, inode_id));
-  } else {
-    transaction.put(make_lost_lock_key(session_id, inode_id), encode(LockRecord{std::move(new_locks)}));
-  }
-}
-
 void FileLocks::revoke_locks(Transaction& transaction, InodeId inode_id, std::vector<HeldLock>& locks,
                              absl::FunctionRef<bool(const HeldLock&)> is_lost) {
   absl::btree_map<SessionId, std::vector<HeldLock>> revoked_locks;
@@ -129,9 +102,9 @@ void FileLocks::revoke_locks(Transaction& transaction, InodeId inode_id, std::ve
   std::erase_if(locks, is_lost);
   for (auto& [session_id, new_locks] : revoked_locks) {
     RIDGE_RECORD_BRANCH("lock of an expired session lost");
-    const std::vector<HeldLock> old_locks = load_lost_locks(transaction, session_id, inode_id);
-    new_locks.insert(new_locks.end(), old_locks.begin(), old_locks.end());
-    replace_lost_locks(transaction, inode_id, session_id, old_locks, std::move(new_locks));
+    LostLockTable(transaction, shard_.get_lock_holders(), session_id, inode_id)
+        .add_locks(std::move(new_locks),
+                   is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version));
   }
 }
 
@@ -180,10 +153,9 @@ Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockR
   Transaction& transaction = context.transaction;
   LockHolders& holders = shard_.get_lock_holders();
   const bool is_release = request.lock.mode == LockMode::kUnlocked;
-  const std::vector<HeldLock> old_lost_locks =
-      load_lost_locks(transaction, context.session_id, request.inode_id);
+  LostLockTable lost_locks(transaction, holders, context.session_id, request.inode_id);
   if (!is_release) {
-    if (!old_lost_locks.empty() ||
+    if (lost_locks.has_locks() ||
         (request.holder_id != 0 && request.holder_id != holders.get_fence(context.session_id).holder_id))
       return make_lost_lock_error();
     RIDGE_ASSIGN(const Inode inode, shard_.get_inodes().load(transaction, request.inode_id));
@@ -226,17 +198,12 @@ Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockR
     return make_error(ErrorCode::kWouldBlock, "inode {} is locked by process {} of another owner",
                       request.inode_id, conflict->process_id);
   }
-  std::vector<HeldLock> lost_locks = old_lost_locks;
-  if (is_release) {
-    apply_lock(lost_locks, change);
-    replace_lost_locks(transaction, request.inode_id, context.session_id, old_lost_locks, lost_locks);
-  } else {
-    add_holder(context, request.header, request.mount);
-  }
+  const bool was_lost = is_release && lost_locks.release_locks(change);
+  if (!is_release) add_holder(context, request.header, request.mount);
   return SetLockReply{
       .fence = holders.get_fence(context.session_id),
-      .holds_locks = holders_.contains({context.session_id, request.inode_id}) || !lost_locks.empty(),
-      .was_lost = lost_locks != old_lost_locks};
+      .holds_locks = holders_.contains({context.session_id, request.inode_id}) || lost_locks.has_locks(),
+      .was_lost = was_lost};
 }
 
 Task<Result<EmptyReply>> FileLocks::handle_confirm_fence(const Identity& identity,

@@ -63,8 +63,6 @@ class FileLocks {
   // Moves the elements of `locks` for which `is_lost` holds to their holders' lost locks.
   void revoke_locks(Transaction& transaction, InodeId inode_id, std::vector<HeldLock>& locks,
                     absl::FunctionRef<bool(const HeldLock&)> is_lost);
-  void replace_lost_locks(Transaction& transaction, InodeId inode_id, SessionId session_id,
-                          const std::vector<HeldLock>& old_locks, std::vector<HeldLock> new_locks);
   bool holds_locks(SessionId session_id) const;
   void add_holder(RequestContext& context, const RequestHeader& header, const MountIdentity& mount);
   void limit_holder_count(Transaction& transaction);

@@ -6,8 +6,3 @@ add_test(NAME known_issue_create_after_stall
                  --gtest_filter=Sessions.DISABLED_NameReservationSurvivesAStall)
 set_tests_properties(known_issue_create_after_stall PROPERTIES
                      PASS_REGULAR_EXPRESSION "another client created the reserved name")
-add_test(NAME known_issue_release_of_many_lost_locks
-         COMMAND namespace_test --gtest_also_run_disabled_tests
-                 --gtest_filter=SharedLocks.DISABLED_ReleaseOfALostLockDoesNotRewriteTheOthers)
-set_tests_properties(known_issue_release_of_many_lost_locks PROPERTIES
-                     PASS_REGULAR_EXPRESSION "a release rewrote all lost locks of its session")

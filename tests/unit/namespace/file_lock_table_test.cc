@@ -82,7 +82,7 @@ SIMULATION_TEST_F(SharedLocks, SeparateRecordsBlockAnUpgradeUntilTheirSessionEnd
                ErrorCode::kWouldBlock);
 }
 
-SIMULATION_TEST_F(SharedLocks, DISABLED_ReleaseOfALostLockDoesNotRewriteTheOthers) {
+SIMULATION_TEST_F(SharedLocks, ReleaseOfALostLockDoesNotRewriteTheOthers) {
   constexpr uint64_t kOwnerCount = 5000;
   CO_ASSERT_OK(co_await start());
   const InodeId file_id = co_await create_file(kRootInode, "file");
@@ -98,9 +98,15 @@ SIMULATION_TEST_F(SharedLocks, DISABLED_ReleaseOfALostLockDoesNotRewriteTheOther
   EXPECT_ERROR(co_await names->set_lock(kRoot, file_id, make_flock(LockMode::kUnlocked, owner_ids.front())),
                ErrorCode::kIo);
   const uint64_t sent_bytes = simulator.get_network().get_sent_bytes() - previous_bytes;
-  if (!testing::Test::HasFailure())
-    EXPECT_LT(sent_bytes, kOwnerCount * sizeof(uint64_t))
-        << "a release rewrote all lost locks of its session";
+  EXPECT_LT(sent_bytes, kOwnerCount * sizeof(uint64_t)) << "a release rewrote all lost locks of its session";
+  co_await fail_over(get_shard_id(file_id));
+  for (const uint64_t owner_id : std::span(owner_ids).subspan(1)) {
+    if (owner_id == owner_ids.back())
+      EXPECT_ERROR(co_await names->make_directory(kRoot, kRootInode, "fenced", 0755), ErrorCode::kIo);
+    EXPECT_ERROR(co_await names->set_lock(kRoot, file_id, make_flock(LockMode::kUnlocked, owner_id)),
+                 ErrorCode::kIo);
+  }
+  EXPECT_OK(co_await names->make_directory(kRoot, kRootInode, "recovered", 0755));
 }
 
 }  // namespace
