@@ -28,16 +28,15 @@ std::string select_config_path(const GlobalOptions& global, const Operand& first
 }
 
 // Asks the mount of the longest prefix of `path` that answers. It blocks.
-Status check_mount_fences(std::filesystem::path path) {
+Result<MountFences> query_mount_fences(std::filesystem::path path) {
   while (true) {
     // A symbolic link may lead to another mount. With a trailing slash, it is resolved like a directory.
     if (std::error_code error; !std::filesystem::is_symlink(path, error)) {
-      const Result<EmptyReply> reply = query_mount<EmptyReply>(path, kFenceQuery);
-      if (reply) return {};
-      if (reply.has_error_code(ErrorCode::kIo) || is_outage(reply.error())) return reply.error();
+      const Result<MountFences> reply = query_mount<MountFences>(path, kFenceQuery);
+      if (reply || reply.has_error_code(ErrorCode::kIo) || is_outage(reply.error())) return reply;
     }
     if (!path.has_filename()) path = path.parent_path();
-    if (path == "." || path == path.root_path()) return {};
+    if (path == "." || path == path.root_path()) return MountFences();
     path = path.has_parent_path() ? path.parent_path() / "" : ".";
   }
 }
@@ -134,9 +133,11 @@ Task<Status> FileBatch::connect_and_run(const Body& body) {
     co_return make_error(ErrorCode::kInvalidArgument, "--files-from {} has no PATH", arguments_.list_path);
   if (!first_operand) co_return {};
   const std::string config_path = select_config_path(global_, *first_operand);
-  // With the mount's key the command acts for that mount's processes, which may have lost a lock.
-  if (options_.is_mutating && !config_path.empty() && config_path == first_operand->mount_config_path)
-    RIDGE_CO_TRY(co_await run_blocking(std::bind_front(check_mount_fences, first_operand->text)));
+  // With the mount's key the command acts for that mount's processes, which may lose a lock.
+  MountFences mount;
+  if (options_.is_mutating && !config_path.empty() && config_path == first_operand->mount_config_path) {
+    RIDGE_CO_ASSIGN(mount, co_await run_blocking(std::bind_front(query_mount_fences, first_operand->text)));
+  }
   const bool is_mounted = !first_operand->mount_config_path.empty() || first_operand->error;
   Result<std::unique_ptr<Session>> session = co_await Session::connect(
       config_path, options_.timeout, load_client_config, is_mounted ? first_operand->text : ".");
@@ -145,6 +146,7 @@ Task<Status> FileBatch::connect_and_run(const Body& body) {
       (session.has_error_code(ErrorCode::kNotPermitted) || (!session && first_operand->error)))
     co_return co_await body(*this);
   RIDGE_CO_ASSIGN(session_, std::move(session));
+  session_->get_client().get_shard_caller().get_lock_fences().set_mount_fences(std::move(mount.fences));
   resolver_.emplace(*session_);
   co_return co_await body(*this);
 }

@@ -95,12 +95,7 @@ Result<std::string> Shard::execute_mutation(RequestContext& context, const Reque
   }
   is_replay = false;
   sessions_->refuse_abandoned_requests(*session, header);
-  const auto is_lost = [this](const SessionFence& fence) {
-    return fence.shard_id == id_ && !lock_holders_->check_fence(fence) &&
-           !RIDGE_IS_BUG_PLANTED("no-lock-fence");
-  };
-  Result<std::string> result =
-      std::ranges::any_of(header.lock_fences, is_lost) ? make_lost_lock_error() : body(context);
+  Result<std::string> result = body(context);
   if (result || !is_transient_error(result.error().code)) {
     sessions_->store_result(*session, header, result);
     if (const auto scope = audit_scopes_.find(&header); scope != audit_scopes_.end()) {
@@ -131,7 +126,12 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
   const std::vector<PathStep>& path = header.credentials.assumed_path;
   Status fence_status;
   Status check_status;
+  const auto is_lost = [this](const SessionFence& fence) {
+    return fence.shard_id == id_ && !lock_holders_->check_fence(fence) &&
+           !RIDGE_IS_BUG_PLANTED("no-lock-fence");
+  };
   const auto run_body = [&](RequestContext& context) -> Result<std::string> {
+    if (is_mutation && std::ranges::any_of(header.lock_fences, is_lost)) return make_lost_lock_error();
     RIDGE_TRY(fence_status);
     if (!path.empty()) RIDGE_TRY(path_validator_->validate_path(context, path));
     RIDGE_TRY(precondition);

@@ -20,6 +20,11 @@ std::string encode_reply(Result<Value> result) {
                        : QueryReply<Value>{.error = result.error()});
 }
 
+Task<Result<MountFences>> list_valid_fences(ShardCaller& caller, uint32_t user_id, InodeId inode_id) {
+  RIDGE_CO_TRY(co_await caller.check_fences(user_id, inode_id));
+  co_return MountFences{caller.get_lock_fences().list_fences(user_id, inode_id)};
+}
+
 }  // namespace
 
 Status QueryService::check_channel_inode(InodeId inode_id) const {
@@ -48,8 +53,8 @@ Task<Status> QueryService::answer_query(Credentials credentials, InodeId inode_i
   } else if (name == kLocationQuery) {
     reply = encode_reply(co_await locate_directory(inode_id));
   } else if (name == kFenceQuery) {
-    const Status status = co_await client_.get_shard_caller().check_fences(credentials.user_id, inode_id);
-    reply = encode(QueryReply<EmptyReply>{.error = status ? std::nullopt : std::optional(status.error())});
+    reply =
+        encode_reply(co_await list_valid_fences(client_.get_shard_caller(), credentials.user_id, inode_id));
   } else if (name == kProbeQuery) {
     reply = encode_reply(co_await probe_servers());
   } else if (absl::ConsumePrefix(&argument, kWaitQueryPrefix) && absl::SimpleAtoi(argument, &timeout_ms)) {

@@ -34,8 +34,8 @@ void LockFences::append_user_fences(uint32_t user_id, std::vector<SessionFence>&
 }
 
 std::vector<SessionFence> LockFences::list_fences(uint32_t user_id, InodeId inode_id) const {
-  std::vector<SessionFence> fences;
-  if (!has_fences()) return fences;
+  if (!has_fences()) return {};
+  std::vector<SessionFence> fences = mount_fences_;
   UserIds acting_user_ids = inode_id == kReadWithoutLockedFile ? UserIds() : list_writers_(inode_id);
   insert_user_id(acting_user_ids, user_id);
   UserIds user_ids = acting_user_ids;

@@ -24,7 +24,7 @@ class LockFences {
   // `connection` outlives it.
   explicit LockFences(const ClusterConnection& connection) : connection_(connection) {}
 
-  bool has_fences() const { return !files_.empty() || !inherited_holders_.empty(); }
+  bool has_fences() const { return !files_.empty() || !inherited_holders_.empty() || !mount_fences_.empty(); }
   bool has_fence_on_shard(ShardId shard_id) const;
   // Returns those for an access of `user_id`. With `inode_id`, it includes the locks on that file, and those
   // of the users that `lister` returns for it.
@@ -54,6 +54,9 @@ class LockFences {
   Status record_release(InodeId inode_id, const SetLockReply& reply, uint64_t initial_acquisition_count);
   // Call it when the client's last handle of the file ends.
   void remove_fence(InodeId inode_id);
+
+  // For a command that acts for the processes of a mount. All of its accesses then depend on `fences`.
+  void set_mount_fences(std::vector<SessionFence> fences) { mount_fences_ = std::move(fences); }
 
   // Mutations wait until set_inherited_holders() is called for the shard.
   void expect_inherited_holders(ShardId shard_id) { unknown_shard_ids_.insert(shard_id); }
@@ -93,6 +96,7 @@ class LockFences {
   absl::btree_map<HolderKey, SessionFence> newest_fences_;
   uint64_t acquisition_count_ = 0;
   absl::btree_map<ShardId, std::vector<LockHolder>> inherited_holders_;
+  std::vector<SessionFence> mount_fences_;
   absl::btree_set<ShardId> unknown_shard_ids_;
   Condition inherited_holders_changed_;
 };

@@ -1,5 +1,6 @@
 #include "meta/jobs/job_coordinator.h"
 
+#include "base/format_version.h"
 #include "base/simulation_hooks.h"
 #include "meta/jobs/tree_operation.h"
 #include "meta/namespace/operations.h"
@@ -9,6 +10,7 @@ namespace ridge {
 namespace {
 
 // Further jobs are kBusy. Idle jobs do not count, and as many again are kept.
+constexpr size_t kMaxFenceCount = 4096;  // The record and each step have them.
 constexpr size_t kMaxJobCount = 1024;
 constexpr size_t kMaxUserKeyJobCount = 64;
 // Of all jobs of a shard. It lets one job keep 256 shards busy.
@@ -51,6 +53,8 @@ Result<StartTreeJobRequest::Reply> TreeJobCoordinator::create_job(RequestContext
   if (!root.directory) return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory", root.id);
   if (operation->changes_tree && std::ranges::count(root.links, request.link) == 0)
     return make_error(ErrorCode::kConflict, "it was renamed meanwhile");
+  if (request.header.lock_fences.size() > kMaxFenceCount)
+    return make_error(ErrorCode::kTooLarge, "a tree job can depend on at most {} lock fences", kMaxFenceCount);
   const Caller& caller = context.caller;
   if (caller.is_user_key) RIDGE_TRY(admit_job(caller.key_id, kMaxUserKeyJobCount));
   RIDGE_TRY(admit_job(std::nullopt, kMaxJobCount));
@@ -61,6 +65,9 @@ Result<StartTreeJobRequest::Reply> TreeJobCoordinator::create_job(RequestContext
                        .link = operation->changes_tree ? request.link : Link(),
                        .credentials = caller.credentials,
                        .should_report_successes = request.should_report_successes};
+  if (is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version) &&
+      !RIDGE_IS_BUG_PLANTED("tree-job-is-not-fenced"))
+    record.lock_fences = request.header.lock_fences;
   store_record(context.transaction, record);
   start_run(record);
   return StartTreeJobRequest::Reply{record.job_id};

@@ -17,6 +17,7 @@ struct TreeStepScope {
   // For a job that changes the tree, `assumed_path` leads from the root's parent to `directory_id`.
   Credentials credentials;
   InodeId directory_id{};
+  std::vector<SessionFence> lock_fences;  // For each change. Since format version 6.
 };
 
 // A file with several names, which the coordinator counts once.

@@ -19,6 +19,7 @@ struct TreeJobRecord {
   bool is_cancelled = false;
   std::vector<ShardId> member_ids;        // The shards that may run steps which change the tree.
   std::optional<TreeJobProgress> result;  // Once it is set, no further shard joins.
+  std::vector<SessionFence> lock_fences;  // Those of the requester. Since format version 6.
 };
 
 // One leader's run of a job: its progress, and the events that the requester has not received.

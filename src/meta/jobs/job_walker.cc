@@ -55,8 +55,8 @@ class JobWalker {
 
  private:
   TreeStepScope make_scope(const JobDirectory& directory) const {
-    TreeStepScope scope{services_.shard.get_id(),     job_.job_id,      job_.kind,
-                        job_.should_report_successes, job_.credentials, directory.id};
+    TreeStepScope scope{services_.shard.get_id(), job_.job_id,  job_.kind,       job_.should_report_successes,
+                        job_.credentials,         directory.id, job_.lock_fences};
     if (!operation_.changes_tree || RIDGE_IS_BUG_PLANTED("tree-step-ignores-path")) return scope;
     std::vector<PathStep>& path = scope.credentials.assumed_path;
     for (const JobDirectory* ancestor = &directory; ancestor != nullptr; ancestor = ancestor->parent)

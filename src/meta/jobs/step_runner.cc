@@ -72,7 +72,7 @@ class TreeStepRunner::Step final : public TreeStep {
   TreeStepRunner& runner_;
   const TreeStepScope& scope_;
   Shard& shard_ = runner_.services_.shard;
-  const RequestHeader header_{scope_.credentials};
+  const RequestHeader header_{.credentials = scope_.credentials, .lock_fences = scope_.lock_fences};
 };
 
 void TreeStepRunner::add_handlers(RpcService& service) {
