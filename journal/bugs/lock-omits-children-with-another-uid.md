@@ -14,5 +14,4 @@ the child overwrote the next holder's data. An unlock also omitted mapped stores
 
 **Cost.** Root and each user again share lost locks and waiting saves, as in 0.5.0.
 
-**What stays.** The lock of a user other than root does not cover a third uid without the descriptor, as in `flock FILE sudo -u OTHER`:
-`test_unlock_of_a_user_saves_writes_of_a_child_with_a_third_uid`. The mount cannot tell that process from an independent user's.
+**What stayed.** [A third uid](lock-omits-a-third-uid.md), as in `flock FILE sudo -u OTHER`.

@@ -289,3 +289,24 @@ def test_mount_with_a_user_key_gives_the_rights_of_that_key(host):
     host.run("rm", mount_point / "other/a", user=0, exit_code=3)
     host.run("rm", "-r", mount_point / "own/a", user=0)
     assert not (host.root / "own/a").exists()
+
+
+@pytest.mark.slow
+def test_lost_lock_fences_a_running_command_with_the_key_of_its_mount(host):
+    write_files(host.root / "run", USER_ID, "a", "b")
+    other_root = host.cluster.mount()
+    mount_pid, _ = find_mount_channels(host)
+    with open(host.root / "lock", "w") as lock_file, open(other_root / "lock") as next_lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with subprocess.Popen(make_command("rm", "--files-from", "-", program=host.program), env={},
+                              cwd=host.root, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as command:
+            command.stdin.write(b"run/a\n")
+            command.stdin.flush()
+            wait_until(lambda: not (other_root / "run/a").exists(), "the command has removed a file")
+            os.kill(mount_pid, signal.SIGSTOP)
+            try:
+                fcntl.flock(next_lock_file, fcntl.LOCK_EX)
+            finally:
+                os.kill(mount_pid, signal.SIGCONT)
+            assert b"has taken a lock" in command.communicate(b"run/b\n", COMMAND_TIMEOUT_S)[1]
+    assert os.listdir(other_root / "run") == ["b"]

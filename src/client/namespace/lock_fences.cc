@@ -15,7 +15,8 @@ bool LockFences::has_fence_on_shard(ShardId shard_id) const {
 }
 
 SessionFence LockFences::restrict_to_user(SessionFence fence, uint32_t lock_user_id) const {
-  if (is_feature_enabled(Feature::kFormatVersion6, connection_.get_map()->format_version))
+  if (is_feature_enabled(Feature::kFormatVersion6, connection_.get_map()->format_version) &&
+      !RIDGE_IS_BUG_PLANTED("lost-lock-fences-all-users"))
     fence.user_id = lock_user_id;
   return fence;
 }

@@ -9,8 +9,8 @@
 namespace ridge {
 namespace {
 
-// Further jobs are kBusy. Idle jobs do not count, and as many again are kept.
 constexpr size_t kMaxFenceCount = 4096;  // The record and each step have them.
+// Further jobs are kBusy. Idle jobs do not count, and as many again are kept.
 constexpr size_t kMaxJobCount = 1024;
 constexpr size_t kMaxUserKeyJobCount = 64;
 // Of all jobs of a shard. It lets one job keep 256 shards busy.
@@ -54,7 +54,8 @@ Result<StartTreeJobRequest::Reply> TreeJobCoordinator::create_job(RequestContext
   if (operation->changes_tree && std::ranges::count(root.links, request.link) == 0)
     return make_error(ErrorCode::kConflict, "it was renamed meanwhile");
   if (request.header.lock_fences.size() > kMaxFenceCount)
-    return make_error(ErrorCode::kTooLarge, "a tree job can depend on at most {} lock fences", kMaxFenceCount);
+    return make_error(ErrorCode::kTooLarge, "a tree job can depend on at most {} lock fences",
+                      kMaxFenceCount);
   const Caller& caller = context.caller;
   if (caller.is_user_key) RIDGE_TRY(admit_job(caller.key_id, kMaxUserKeyJobCount));
   RIDGE_TRY(admit_job(std::nullopt, kMaxJobCount));

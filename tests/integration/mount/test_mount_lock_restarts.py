@@ -3,14 +3,15 @@
 import contextlib
 import errno
 import os
+import subprocess
 
 import pytest
-from harness import wait_until
+from harness import make_command, wait_until
 from lock_holder_scripts import (HOLDER_SCRIPT, LOCK, LOCK_INTO_SOCKET, MAP, STORE_INTO_CACHED_PAGE, WRITE,
                                  resume_holder)
 from lock_support import take_lock
-from mount_support import (expect_error, kill_mount, mount_in_foreground, open_descriptor, requires_root,
-                           run_program, start_python)
+from mount_support import (PYTHON, expect_error, kill_mount, mount_in_foreground, open_descriptor,
+                           pause_processes, requires_root, run_program, start_python)
 
 MAP_LOCK_FILE = ("import ctypes;"
                  "ctypes.CDLL(None).mmap(None, 4, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, None);"
@@ -101,6 +102,46 @@ def test_restart_fences_a_child_of_root_with_another_uid(start_cluster, mount_po
     assert (directory / "data").read_bytes() == b"next"
 
 
+# Like `sudo -u`, it passes through root without a call on the mount, and closes the lock's descriptor.
+BECOME_OTHER_USER = "os.closerange(descriptor, descriptor + 1); os.setresuid(0, 0, 0); os.setuid(61002)"
+
+
+@requires_root
+@pytest.mark.parametrize("is_restarted", [True, pytest.param(False, marks=pytest.mark.slow)])
+def test_lost_lock_fences_descendants_with_a_third_uid(start_cluster, mount_point, is_restarted):
+    cluster = start_cluster(storage_count=1)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    directory.chmod(0o755)
+    first_source = ("os.chmod('lock', 0o666); os.chmod('data', 0o666); parent = os.open('..', os.O_PATH);"
+                    f"os.setresuid(61001, 61001, 0); {LOCK}")
+    second_source = f"""
+if os.fork() != 0:
+    os.wait()
+    input()
+    os._exit(0)
+{BECOME_OTHER_USER}
+exit_parent()
+os.fchdir(parent)
+os.chdir({mount_point.name!r})
+{WRITE}
+print("written")
+"""
+    mount_point.parent.chmod(0o755)
+    with contextlib.ExitStack() as stack:
+        holder = start_holder(stack, mount_point, first_source, second_source)
+        if is_restarted:
+            restart_mount(cluster, mount_process, mount_point)
+            run_next_holder(directory)
+        else:
+            with pause_processes(mount_process.pid):
+                run_next_holder(directory)
+        print(file=holder.stdin, flush=True)
+        assert holder.stdout.readline() == "EIO\n"
+        assert (directory / "data").read_bytes() == b"next"
+        subprocess.run(["sh", "-ec", "echo independent > data"], user=61003, cwd=mount_point, check=True)
+    assert (directory / "data").read_bytes() == b"independent\n"
+
+
 @requires_root
 def test_restart_fences_a_holder_on_a_bind_mount(start_cluster, mount_point, tmp_path):
     cluster, bind_path = start_cluster(storage_count=1), tmp_path / "bind"
@@ -135,3 +176,41 @@ def test_lock_of_a_detached_mount_fences_the_next_one(start_cluster, mount_point
         run_next_holder(directory)
         assert holder.communicate("\n")[0] == "EIO\n"
     assert (directory / "data").read_bytes() == b"next"
+
+
+CONTAINER_SCRIPT = """
+import fcntl, os, subprocess, sys, time
+mount = subprocess.Popen(sys.argv[1:])
+while not os.path.ismount(sys.argv[-1]):
+    time.sleep(0.05)
+fcntl.flock(os.open(sys.argv[-1] + "/lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+mount.terminate()
+print(mount.wait(), flush=True)
+sys.stdin.read()
+"""
+
+
+@requires_root
+@pytest.mark.parametrize("propagation", ["private", "slave", "shared"])
+def test_lost_lock_fences_only_containers_that_share_the_mount_point(start_cluster, tmp_path, propagation):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    volume = tmp_path / "volume"
+    volume.mkdir()
+    run_program("mount", "--types", "tmpfs", "--make-shared", "tmpfs", volume)
+    with contextlib.ExitStack() as stack:
+        stack.callback(run_program, "umount", "--lazy", "--no-canonicalize", volume)
+        mount_point = volume / "mount"
+        mount_point.mkdir()
+        unshare = ["unshare", "--mount", "--propagation", "unchanged", "sh", "-ec",
+                   f'mount --make-{propagation} "$0"; exec "$@"', volume]
+        mount = make_command("mount", "-f", mount_point)
+        container = stack.enter_context(subprocess.Popen(
+            [*unshare, PYTHON, "-c", CONTAINER_SCRIPT, *mount], env=cluster.environment,
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        assert container.stdout.readline()
+        run_next_holder(cluster.mount())
+        mount_process = mount_in_foreground(cluster, mount_point)
+        stack.callback(mount_process.wait)
+        stack.callback(mount_process.terminate)
+        # The container's path leads to the new mount unless it is private.
+        assert try_mkdir(mount_point / "directory") == (propagation == "private")

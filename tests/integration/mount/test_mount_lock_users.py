@@ -9,7 +9,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from known_issues import check_outcome, mark_known_issue
 from mount_support import PYTHON, open_descriptor, requires_root
 
 pytestmark = requires_root
@@ -113,8 +112,6 @@ def test_unlock_of_a_user_saves_writes_of_root(
             assert (directories[1] / "data").read_bytes() == b"new"
 
 
-@mark_known_issue("a lock of a user other than root does not cover a third uid without its descriptor",
-                  is_deterministic=False)
 def test_unlock_of_a_user_saves_writes_of_a_child_with_a_third_uid(
         directories: tuple[Path, Path], directory_descriptor: int) -> None:
     script = ("import os; input(); os.write(os.open('data', os.O_WRONLY), b'new');"
@@ -128,6 +125,21 @@ def test_unlock_of_a_user_saves_writes_of_a_child_with_a_third_uid(
             child.stdin.write(b"\n")
             assert child.stderr.readline() == b"\n"
             fcntl.flock(lock, fcntl.LOCK_UN)
-        contents = (directories[1] / "data").read_bytes()
-        assert contents in (b"old", b"new")
-        check_outcome(contents, b"new")
+        assert (directories[1] / "data").read_bytes() == b"new"
+
+
+def test_unlock_of_a_user_saves_stores_into_an_earlier_mapping_of_a_child(
+        directories: tuple[Path, Path], directory_descriptor: int) -> None:
+    script = ("import mmap, os; mapping = mmap.mmap(os.open('data', os.O_RDWR), 3); mapping[0];"
+              "os.write(2, b'\\n'); input(); mapping[:] = b'new'; os.write(2, b'\\n'); input()")
+    with (subprocess.Popen([PYTHON, "-Ic", script], user=OTHER_USER_ID, cwd=directories[0], bufsize=0,
+                           stdin=subprocess.PIPE, stderr=subprocess.PIPE) as child,
+          open_as_user(directory_descriptor, "lock", os.O_RDONLY) as lock):
+        assert child.stdin is not None and child.stderr is not None
+        assert child.stderr.readline() == b"\n"
+        with switch_effective_user():
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            child.stdin.write(b"\n")
+            assert child.stderr.readline() == b"\n"
+            fcntl.flock(lock, fcntl.LOCK_UN)
+        assert (directories[1] / "data").read_bytes() == b"new"

@@ -3,6 +3,7 @@
 #include "client/namespace/lock_inheritance.h"
 #include "runtime/task_group.h"
 #include "simulation/cluster/hooks.h"
+#include "simulation/cluster/lock_user_check.h"
 #include "simulation/cluster/random.h"
 #include "simulation/cluster/workload.h"
 
@@ -28,6 +29,11 @@ class LockWorkload final : public Workload {
     RIDGE_CO_ASSIGN(const Attributes shared,
                     co_await client.put_file({}, {directory_id, "shared"}, ByteChain()));
     shared_inode_id_ = shared.inode_id;
+    RIDGE_CO_ASSIGN(user_directory_id_, co_await create_directory(client, "lock-users", policy_));
+    RIDGE_CO_TRY(co_await client.get_namespace().set_attributes({}, user_directory_id_, {.mode = 0777}));
+    RIDGE_CO_ASSIGN(const Attributes ranges,
+                    co_await client.put_file({}, {directory_id, "ranges"}, ByteChain()));
+    range_inode_id_ = ranges.inode_id;
     co_return {};
   }
 
@@ -63,6 +69,12 @@ class LockWorkload final : public Workload {
       const Status status = co_await increment_after_restart(client.get_connection());
       increment_counter(status ? "operation: increment after a restart"
                                : "refusal: increment after a restart");
+      co_return;
+    }
+    if (draw_boolean(user_check_probability_)) {
+      const Status status =
+          co_await check_lock_users(client, user_directory_id_, range_inode_id_, ++owner_count_);
+      increment_counter(status ? "operation: locks of several users" : "refusal: locks of several users");
       co_return;
     }
     const Status status = co_await increment_with_lock(client);
@@ -202,10 +214,13 @@ class LockWorkload final : public Workload {
   Duration session_timeout_;
   double expiry_probability_ = draw_value({0.0, 0.0, 0.1});
   double restart_probability_ = draw_value({0.0, 0.0, 0.05});
+  double user_check_probability_ = draw_value({0.0, 0.05});
   Link link_{.name = "counter"};
   InodeId inode_id_{};
   InodeId guarded_inode_id_{};
   InodeId shared_inode_id_{};
+  InodeId user_directory_id_{};
+  InodeId range_inode_id_{};
   uint64_t owner_count_ = 0;
   std::set<uint64_t> ended_holder_ids_;
   std::map<SessionId, std::set<uint64_t>> finished_owner_ids_;  // They may still hold the lock.

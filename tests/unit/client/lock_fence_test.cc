@@ -1,4 +1,5 @@
 #include "client/namespace/lock_inheritance.h"
+#include "client/namespace/tree_jobs.h"
 #include "unit/client/client_fixture.h"
 
 namespace ridge {
@@ -27,6 +28,11 @@ class LockFencing : public ClientFixture {
   Task<Status> set_lock(const OpenFile& file, FileLock lock,
                         const std::optional<Credentials>& lock_user = std::nullopt) {
     return client->get_namespace().set_lock(lock_user.value_or(root_user), file.get_inode_id(), lock);
+  }
+
+  Task<bool> lose_locks_and_continue(const OpenFile& file) {
+    EXPECT_OK(co_await lose_locks(file));
+    co_return true;
   }
 
   // Makes `other_client` the next mount at the path of `client`.
@@ -149,6 +155,34 @@ SIMULATION_TEST_F(LockFencing, LockOfAnyUserFencesTheChangesOfRoot) {
   CO_ASSERT_OK(co_await lose_locks(file));
   EXPECT_ERROR(co_await client->put_file(root_user, in_root("b"), to_chain("late")), ErrorCode::kIo);
   EXPECT_OK(co_await client->get_shard_caller().check_fences(root_user.user_id));
+}
+
+SIMULATION_TEST_F(LockFencing, FencesADelegateUntilItsLockUserHasNoLock) {
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file(kLockUser));
+  client->get_shard_caller().get_lock_fences().add_delegate(kOtherUser.user_id, kLockUser.user_id);
+  CO_ASSERT_OK(co_await lose_locks(file));
+  EXPECT_ERROR(co_await client->put_file(kOtherUser, in_root("b"), to_chain("late")), ErrorCode::kIo);
+  EXPECT_ERROR(co_await set_lock(file, kFirstByteRelease, kLockUser), ErrorCode::kIo);
+  CO_ASSERT_OK(co_await set_lock(file, kFirstByteLock, kLockUser));
+  CO_ASSERT_OK(co_await lose_locks(file));
+  EXPECT_OK(co_await client->put_file(kOtherUser, in_root("b"), to_chain("independent")));
+}
+
+SIMULATION_TEST_F(LockFencing, FencesARunningTreeJob) {
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+  CO_ASSERT_ASSIGN(const InodeReply tree, co_await other_client->get_namespace().make_directory(
+                                              root_user, kRootInode, "tree", 0755));
+  const Link link{tree.attributes.inode_id, "file"};
+  CO_ASSERT_OK(co_await other_client->put_file(root_user, link, to_chain("next")));
+  Status job_status;
+  // The job changes nothing before its first poll.
+  const TreeJobObserver observer{
+      .report_result = [&](const std::string&, const Status& status) { job_status = status; },
+      .report_progress = [&](uint64_t) { return lose_locks_and_continue(file); }};
+  EXPECT_OK(co_await remove_tree(client->get_shard_caller(), root_user, in_root("tree"), link.directory_id,
+                                 observer));
+  EXPECT_ERROR(job_status, ErrorCode::kIo);
+  EXPECT_TRUE(has_bytes(co_await other_client->get_file(root_user, link), "next"));
 }
 
 SIMULATION_TEST_F(LockFencing, NextMountCarriesTheFenceWhileTheEarlierOneIsInUse) {
