@@ -24,7 +24,7 @@ constexpr const char* kDeviceDirectory = "/sys/class/bdi";
 // Returns zero if there is no entry, and nullopt if that is unknown.
 std::optional<uint64_t> find_entry_id(dev_t device_id) {
   const std::string path = fmt::format("{}/{}:{}", kDeviceDirectory, major(device_id), minor(device_id));
-  struct stat status {};
+  struct stat status{};
   if (::lstat(path.c_str(), &status) == 0) return status.st_ino;
   if (errno == ENOENT && ::access(kDeviceDirectory, X_OK) == 0) return 0;
   return std::nullopt;
@@ -43,7 +43,7 @@ std::optional<MountScope> find_mount_scope(dev_t device_id, const std::string& m
     parent = std::ranges::find(entries, parent->parent_id, &MountEntry::mount_id);
     if (parent == entries.end()) return std::nullopt;
   } while (parent->path == mount_point);
-  struct stat status {};
+  struct stat status{};
   if (::stat("/proc/self/ns/mnt", &status) != 0) return std::nullopt;
   return MountScope{status.st_ino, parent->device_id, parent->is_shared, parent->is_slave};
 }

@@ -104,7 +104,7 @@ std::optional<std::vector<InodeId>> ProcInspector::list_open_files(pid_t thread_
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
        !error && entry != end; entry.increment(error)) {
-    struct statx status {};
+    struct statx status{};
     // With this flag the kernel sends no request.
     if (::statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0) {
       if (makedev(status.stx_dev_major, status.stx_dev_minor) == device_id_)

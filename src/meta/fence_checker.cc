@@ -14,8 +14,12 @@ constexpr size_t kMaxConfirmationCount = 16384;
 Task<Status> FenceChecker::confirm_fences(const RequestHeader& header) {
   if (RIDGE_IS_BUG_PLANTED("lock-fence-ignores-other-shards")) co_return {};
   const std::vector<SessionFence>& fences = header.lock_fences;
+  const auto make_cache_key = [&](const SessionFence& fence) {
+    return std::pair(fence, fence.session_id == header.session_id ||
+                                RIDGE_IS_BUG_PLANTED("confirmation-outlasts-session"));
+  };
   const auto needs_confirmation = [&](const SessionFence& fence) {
-    const auto entry = expiry_times_.find(fence);
+    const auto entry = expiry_times_.find(make_cache_key(fence));
     return fence.shard_id != shard_id_ && (entry == expiry_times_.end() || entry->second <= get_time());
   };
   const TimePoint deadline = get_time() + validity_period_;
@@ -37,7 +41,7 @@ Task<Status> FenceChecker::confirm_fences(const RequestHeader& header) {
     }
     if (expiry_times_.size() >= kMaxConfirmationCount)
       absl::erase_if(expiry_times_, [start_time](const auto& entry) { return entry.second <= start_time; });
-    expiry_times_[*fence] = start_time + validity_period_;
+    expiry_times_[make_cache_key(*fence)] = start_time + validity_period_;
   }
 }
 

@@ -22,7 +22,9 @@ class FenceChecker {
   const ShardId shard_id_;
   ClusterConnection& connection_;
   const Duration validity_period_;
-  absl::btree_map<SessionFence, TimePoint> expiry_times_;
+  // The flag is set if the fence's own session asked. That confirmation ends when the session closes, so it
+  // does not hold for the next mount, a command or a tree job.
+  absl::btree_map<std::pair<SessionFence, bool>, TimePoint> expiry_times_;
 };
 
 }  // namespace ridge

@@ -71,6 +71,22 @@ def test_restart_fences_a_holder(start_cluster, mount_point, first_source, secon
     assert (directory / "data").read_bytes() == b"next"
 
 
+def test_restart_fences_a_holder_on_the_shards_that_it_has_just_changed(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=1)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    names = [f"directory-{index}" for index in range(8)]
+    for name in names:
+        (directory / name).mkdir()
+    with contextlib.ExitStack() as stack:
+        start_holder(stack, mount_point, LOCK, "")
+        assert all(try_mkdir(mount_point / name / "early") for name in names)
+        mount_process.terminate()
+        mount_process.wait()
+        run_next_holder(directory)
+        mount_in_foreground(cluster, mount_point)
+        assert not any(try_mkdir(mount_point / name / "late") for name in names)
+
+
 @pytest.mark.parametrize("is_killed", [False, pytest.param(True, marks=pytest.mark.slow)])
 def test_fence_lasts_from_the_contention_until_the_holder_ends(start_cluster, mount_point, is_killed):
     cluster = start_cluster(storage_count=1)

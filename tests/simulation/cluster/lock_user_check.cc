@@ -14,19 +14,22 @@ const Credentials kIndependentUser{.user_id = 3, .is_prechecked = true};
 
 class LockUserCheck {
  public:
-  LockUserCheck(Client& client, InodeId directory_id, InodeId locked_id, uint64_t owner_id)
+  LockUserCheck(Client& client, InodeId directory_id, InodeId locked_id, uint64_t owner_id,
+                Duration session_timeout)
       : other_names_(client.get_namespace()),
         caller_(client.get_connection()),
         directory_id_(directory_id),
         locked_id_(locked_id),
-        owner_id_(owner_id) {}
+        owner_id_(owner_id),
+        session_timeout_(session_timeout),
+        has_user_key_(client.get_role() == Role::kUser) {}
 
   Task<Status> run_check() {
     const Link link{directory_id_, fmt::format("tree-{}", owner_id_)};
     RIDGE_CO_ASSIGN(const InodeReply tree,
                     co_await names_.make_directory({}, directory_id_, link.name, 0777));
     const InodeId tree_id = tree.attributes.inode_id;
-    RIDGE_CO_TRY(co_await names_.make_directory({}, tree_id, "entry", 0777));
+    RIDGE_CO_TRY(co_await names_.make_symlink({}, tree_id, "entry", "target"));
     RIDGE_CO_TRY(co_await names_.set_lock(kLockUser, locked_id_, make_lock(0)));
     RIDGE_CO_TRY(co_await names_.set_lock(kIndependentUser, locked_id_, make_lock(1)));
     caller_.get_lock_fences().add_delegate(kDelegate.user_id, kLockUser.user_id);
@@ -36,10 +39,15 @@ class LockUserCheck {
     RIDGE_CO_TRY(co_await remove_tree(caller_, kLockUser, link, tree_id, observer));
     if (!is_lock_lost_) co_return {};
     increment_counter("check: users of a lost lock");
-    EXPECT_FALSE((co_await other_names_.get_inode({}, tree_id)).has_error_code(ErrorCode::kNotFound))
+    const auto entry = co_await other_names_.lookup({}, tree_id, "entry");
+    EXPECT_FALSE(entry.has_error_code(ErrorCode::kNotFound) || entry.has_error_code(ErrorCode::kStaleHandle))
         << "change after a lost lock: by a tree job";
+    // The session has not stopped at its close, as a mount does, so its own confirmations must expire.
+    co_await sleep_for(session_timeout_ / 3);
     EXPECT_FALSE(co_await change_directory(kLockUser)) << "change after a lost lock: by its user";
     EXPECT_FALSE(co_await change_directory(kDelegate)) << "change after a lost lock: by a delegate";
+    // All locks of a user key belong to one user.
+    if (has_user_key_) co_return {};
     EXPECT_FALSE((co_await change_directory(kIndependentUser)).has_error_code(ErrorCode::kIo))
         << "independent user fenced";
     co_return {};
@@ -72,16 +80,19 @@ class LockUserCheck {
   const InodeId directory_id_;
   const InodeId locked_id_;
   const uint64_t owner_id_;
+  const Duration session_timeout_;
+  const bool has_user_key_;
   bool has_ended_session_ = false;
   bool is_lock_lost_ = false;
 };
 
 }  // namespace
 
-Task<Status> check_lock_users(Client& client, InodeId directory_id, InodeId locked_id, uint64_t owner_id) {
+Task<Status> check_lock_users(Client& client, InodeId directory_id, InodeId locked_id, uint64_t owner_id,
+                              Duration session_timeout) {
   if (!is_feature_enabled(Feature::kFormatVersion6, client.get_connection().get_map()->format_version))
     co_return {};
-  co_return co_await LockUserCheck(client, directory_id, locked_id, owner_id).run_check();
+  co_return co_await LockUserCheck(client, directory_id, locked_id, owner_id, session_timeout).run_check();
 }
 
 }  // namespace ridge

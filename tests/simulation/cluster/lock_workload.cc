@@ -72,8 +72,8 @@ class LockWorkload final : public Workload {
       co_return;
     }
     if (draw_boolean(user_check_probability_)) {
-      const Status status =
-          co_await check_lock_users(client, user_directory_id_, range_inode_id_, ++owner_count_);
+      const Status status = co_await check_lock_users(client, user_directory_id_, range_inode_id_,
+                                                      ++owner_count_, session_timeout_);
       increment_counter(status ? "operation: locks of several users" : "refusal: locks of several users");
       co_return;
     }
@@ -214,7 +214,7 @@ class LockWorkload final : public Workload {
   Duration session_timeout_;
   double expiry_probability_ = draw_value({0.0, 0.0, 0.1});
   double restart_probability_ = draw_value({0.0, 0.0, 0.05});
-  double user_check_probability_ = draw_value({0.0, 0.05});
+  double user_check_probability_ = draw_value({0.0, 0.1, 0.2});
   Link link_{.name = "counter"};
   InodeId inode_id_{};
   InodeId guarded_inode_id_{};
