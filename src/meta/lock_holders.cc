@@ -1,5 +1,6 @@
 #include "meta/lock_holders.h"
 
+#include "base/format_version.h"
 #include "base/simulation_hooks.h"
 #include "meta/records.h"
 #include "meta/session_table.h"
@@ -7,6 +8,19 @@
 
 namespace ridge {
 namespace {
+
+constexpr size_t kMaxListedForgottenCount = 16384;
+
+struct ForgottenHolder {
+  SessionId session_id{};
+  LockHolders::Record record;
+};
+
+// No session has the id 0.
+std::string make_forgotten_prefix(std::optional<uint32_t> key_user_id, uint64_t location_id) {
+  return make_key(KeyPrefix::kExtended, ExtendedKey::kLockHolder, SessionId{},
+                  key_user_id ? uint64_t{*key_user_id} : UINT64_MAX, location_id);
+}
 
 bool is_fence_valid(const LockHolders::Record& record, const SessionFence& fence) {
   if (fence.holder_id != record.holder_id || record.lost_file_count > 0 ||
@@ -33,13 +47,17 @@ bool LockHolders::Record::has_lost_locks() const {
 
 LockHolders::LockHolders(Shard& shard) : shard_(shard) {
   const BackgroundTransaction transaction(shard_.get_leadership());
-  scan_prefix(*transaction, make_key(KeyPrefix::kExtended, ExtendedKey::kLockHolder),
-              [&](std::string_view key, std::string_view value) {
-                const auto session_id = take_key_component<SessionId>(key);
-                if (!key.empty()) return;  // It has lost locks of one file.
-                records_[session_id] = decode_record<Record>(value);
-                if (records_[session_id].is_renewed_without_session) renewal_times_[session_id] = get_time();
-              });
+  const std::string prefix = make_key(KeyPrefix::kExtended, ExtendedKey::kLockHolder);
+  transaction->scan(make_key(prefix, SessionId{1}), get_prefix_end(prefix),
+                    [&](std::string_view key, std::string_view value) {
+                      key.remove_prefix(prefix.size());
+                      const auto session_id = take_key_component<SessionId>(key);
+                      if (!key.empty()) return true;  // It has lost locks of one file.
+                      records_[session_id] = decode_record<Record>(value);
+                      if (records_[session_id].is_renewed_without_session)
+                        renewal_times_[session_id] = get_time();
+                      return true;
+                    });
 }
 
 void LockHolders::write_record(Transaction& transaction, SessionId session_id) const {
@@ -102,7 +120,16 @@ void LockHolders::add_holder(Transaction& transaction, SessionId session_id, Rec
   write_record(transaction, session_id);
 }
 
-void LockHolders::erase_holder(Transaction& transaction, SessionId session_id) {
+void LockHolders::erase_holder(Transaction& transaction, SessionId session_id, bool holds_locks) {
+  if (const Record& record = records_.at(session_id);
+      holds_locks && record.mount.location_id != 0 &&
+      is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version)) {
+    // A later mount with the same device number shows that the earlier one has ended.
+    transaction.put(
+        make_key(make_forgotten_prefix(record.key_user_id, record.mount.location_id), record.mount.device_id),
+        encode(ForgottenHolder{
+            session_id, {.holder_id = record.holder_id, .mount = record.mount, .user_id = record.user_id}}));
+  }
   const std::string prefix = make_key(KeyPrefix::kExtended, ExtendedKey::kLockHolder, session_id);
   std::vector<std::string> keys;
   scan_prefix(transaction, prefix, [&](std::string_view suffix, std::string_view) {
@@ -111,6 +138,18 @@ void LockHolders::erase_holder(Transaction& transaction, SessionId session_id) {
   for (std::string& key : keys) transaction.erase(std::move(key));
   records_.erase(session_id);
   renewal_times_.erase(session_id);
+}
+
+std::vector<std::pair<SessionFence, LockHolders::Record>> LockHolders::list_forgotten_holders(
+    Transaction& transaction, std::optional<uint32_t> key_user_id, uint64_t location_id) const {
+  std::vector<std::pair<SessionFence, Record>> holders;
+  const std::string prefix = make_forgotten_prefix(key_user_id, location_id);
+  transaction.scan(prefix, get_prefix_end(prefix), [&](std::string_view, std::string_view value) {
+    const auto [session_id, record] = decode_record<ForgottenHolder>(value);
+    holders.emplace_back(SessionFence{shard_.get_id(), session_id, record.holder_id}, record);
+    return holders.size() < kMaxListedForgottenCount;
+  });
+  return holders;
 }
 
 void LockHolders::replace_lost_file(Transaction& transaction, SessionId session_id, const UserSet& old_users,

@@ -54,7 +54,13 @@ class LockHolders {
 
   // `record` is used if the session is no holder yet.
   void add_holder(Transaction& transaction, SessionId session_id, Record record);
-  void erase_holder(Transaction& transaction, SessionId session_id);
+  // If a mount `holds_locks`, its record stays in the store for list_forgotten_holders().
+  void erase_holder(Transaction& transaction, SessionId session_id, bool holds_locks);
+  // Returns the mounts at `location_id` that were erased with locks, at most one for each device number.
+  // Their fences are invalid.
+  std::vector<std::pair<SessionFence, Record>> list_forgotten_holders(Transaction& transaction,
+                                                                      std::optional<uint32_t> key_user_id,
+                                                                      uint64_t location_id) const;
   // The users of the session's lost locks in one record change from `old_users` to `new_users`.
   void replace_lost_file(Transaction& transaction, SessionId session_id, const UserSet& old_users,
                          const UserSet& new_users);

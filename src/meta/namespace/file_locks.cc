@@ -125,7 +125,7 @@ void FileLocks::limit_holder_count(Transaction& transaction) {
   std::ranges::sort(candidates);
   candidates.resize(std::min(candidates.size(), kMaxHolderCount - kMinRetainedHolderCount));
   for (const auto& [has_locks, creation_time_s, session_id] : candidates) {
-    holders.erase_holder(transaction, session_id);
+    holders.erase_holder(transaction, session_id, has_locks);
     holder_checks_.erase(session_id);
   }
 }
@@ -225,6 +225,11 @@ Task<Result<ListLockHoldersReply>> FileLocks::handle_list_holders(const Identity
           session_id != context.session_id && record.key_user_id == get_key_user_id(context.caller))
         reply.holders.push_back(
             {holders.get_fence(session_id), record.mount, record.user_id, holds_locks(session_id)});
+    }
+    for (const auto& [fence, record] : holders.list_forgotten_holders(
+             context.transaction, get_key_user_id(context.caller), request.location_id)) {
+      if (fence.session_id != context.session_id)
+        reply.holders.push_back({fence, record.mount, record.user_id, /*holds_locks=*/true});
     }
     // A forgotten registration may have stood for locks on other shards.
     if (holders.get_records().size() >= kMinRetainedHolderCount) reply.holders.emplace_back();

@@ -231,6 +231,32 @@ SIMULATION_TEST_F(LockFencing, NextMountCarriesTheFenceAfterTheShardsHaveForgott
   EXPECT_ERROR(co_await other_client->put_file(root_user, in_root("c"), to_chain("late")), ErrorCode::kIo);
 }
 
+SIMULATION_TEST_F(LockFencing, NextMountIsFencedAfterManyOtherMountsHaveEndedWithLocks) {
+  constexpr uint64_t kOtherMountCount = 16500;
+  InodeId inode_id{};
+  {
+    CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+    CO_ASSERT_OK(co_await lose_locks(file));
+    inode_id = file.get_inode_id();
+  }
+  client.reset();
+  ClusterConnection& connection = other_client->get_connection();
+  for (uint64_t index = 1; index <= kOtherMountCount; ++index) {
+    // Only expired holders are forgotten, the oldest first.
+    if (index == 1 || index == kOtherMountCount / 2) co_await sleep_for(2 * ShardOptions().session_timeout);
+    ShardCaller caller(connection);
+    SetLockRequest request{
+        .inode_id = inode_id, .lock = {.mode = LockMode::kShared}, .mount = {kLocationId + index}};
+    CO_ASSERT_OK(co_await caller.send_mutation(get_shard_id(inode_id), request));
+  }
+  bool is_in_use = true;
+  const LockInheritance inheritance = inherit_locks(is_in_use);
+  EXPECT_ERROR(co_await other_client->put_file(root_user, in_root("c"), to_chain("late")), ErrorCode::kIo);
+  is_in_use = false;
+  co_await sleep_for(5s);
+  EXPECT_OK(co_await other_client->put_file(root_user, in_root("c"), to_chain("recovered")));
+}
+
 SIMULATION_TEST_F(LockFencing, RefusedStoresLeaveALaterSaveOfTheNextHolderReadable) {
   CO_ASSERT_ASSIGN(OpenFile file, co_await open_locked_file());
   CO_ASSERT_OK(co_await lose_locks(file));
