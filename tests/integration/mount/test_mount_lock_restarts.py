@@ -230,3 +230,16 @@ def test_lost_lock_fences_only_containers_that_share_the_mount_point(start_clust
         stack.callback(mount_process.terminate)
         # The container's path leads to the new mount unless it is private.
         assert try_mkdir(mount_point / "directory") == (propagation == "private")
+
+
+@requires_root
+def test_lost_lock_does_not_fence_the_mount_of_another_container(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    command = ["unshare", "--mount", PYTHON, "-c", CONTAINER_SCRIPT,
+               *make_command("mount", "-f", mount_point)]
+    with subprocess.Popen(command, env=cluster.environment, stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as container:
+        assert container.stdout.readline()
+        run_next_holder(cluster.mount())
+        mount_in_foreground(cluster, mount_point)
+        assert try_mkdir(mount_point / "unrelated")
