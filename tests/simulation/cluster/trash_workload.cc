@@ -11,6 +11,7 @@
 #include "client/namespace/path_resolution.h"
 #include "client/namespace/tree_jobs.h"
 #include "protocol/quota_messages.h"
+#include "simulation/cluster/fenced_removal.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
 
@@ -128,8 +129,8 @@ class TrashWorkload final : public Workload {
       RIDGE_CO_TRY(co_await names.unlink({}, directory_id, "kept"));
       RIDGE_CO_TRY(co_await names.remove_directory({}, root_id_, name));
     } else {
-      RIDGE_CO_TRY(co_await remove_tree(client.get_shard_caller(), {}, {root_id_, name}, directory_id,
-                                        {expect_removal}));
+      RIDGE_CO_TRY(co_await remove_tree_unless_fenced(client.get_shard_caller(), {root_id_, name},
+                                                      directory_id, {expect_removal}));
     }
     removed_file_ids_[name] = file.inode_id;
     co_await sleep_for(get_random_duration(0s, 3s));

@@ -8,6 +8,7 @@
 #include "client/namespace/tree_jobs.h"
 #include "client/namespace/tree_walk.h"
 #include "meta/jobs/job_messages.h"
+#include "simulation/cluster/fenced_removal.h"
 #include "simulation/cluster/hooks.h"
 #include "simulation/cluster/random.h"
 #include "simulation/cluster/workload.h"
@@ -253,9 +254,9 @@ class TreeWorkload final : public Workload {
     std::optional<Status> move_status;
     TaskGroup tasks;
     if (draw_boolean(0.6)) tasks.spawn(store_result(move_directory_out(client, tree), move_status));
-    const Status status = allow_expiry(co_await remove_tree(client.get_shard_caller(), {}, tree.link,
-                                                            tree.directory_ids.front(),
-                                                            {expect_no_failure, {}, draw_boolean(0.5)}));
+    const Status status = allow_expiry(
+        co_await remove_tree_unless_fenced(client.get_shard_caller(), tree.link, tree.directory_ids.front(),
+                                           {expect_no_failure, {}, draw_boolean(0.5)}));
     co_await tasks.join();
     RIDGE_CO_TRY(status);
     EXPECT_FALSE(co_await client.get_namespace().lookup({}, parent_id_, tree.link.name))
