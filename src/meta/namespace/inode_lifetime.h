@@ -66,6 +66,8 @@ class InodeLifetime {
   bool may_be_open(InodeId inode_id) const;
   // The same without the opens that expired sessions retain.
   bool may_be_open_in_live_session(InodeId inode_id) const;
+  // The same by the stored and reported opens alone, also while sessions have not reported to a new leader.
+  bool has_known_live_open(InodeId inode_id) const;
   // Returns up to `limit` orphans from `first_id` on that may be retained uploads.
   std::vector<InodeId> list_retained_orphans(InodeId first_id, size_t limit) const;
   // Returns the inode if it is an upload that only expired sessions have open.
