@@ -217,9 +217,11 @@ def test_failed_asynchronous_write_keeps_saved_bytes(shared_cluster, directories
     path, expected = f"/{directories[0].name}/file", b"saved" * 2000
     shared_cluster.run("quota", "set", f"ridge:/{directories[0].name}", "--bytes", "64K")
     process = mount_without_system_call(shared_cluster, mount_point, "open_tree")
+    with open(f"{mount_point}{path}.log", "ab") as log:
+        log.write(b"x")
     writer = os.open(f"{mount_point}{path}", os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
     run_program("fusermount3", "-uz", mount_point)
-    # Until now, the delay would also have blocked the thread that reads the paths of callers.
+    # Until now, the delay would also have blocked the threads that read the paths and the writes of callers.
     [first_tracer_pid] = get_tracer_pids(process.pid)
     os.kill(first_tracer_pid, signal.SIGKILL)
     wait_until(lambda: get_tracer_pids(process.pid) == {0}, "the first strace has detached")
