@@ -39,6 +39,9 @@ Task<> check_silent_session(SimulatedCluster& cluster, const Scenario& scenario)
   if (silence < 4s) co_return;
   increment_counter("check: silent session");
   get_hooks().has_injected_fault = true;
+  // The final checks may have stopped all storage servers, which a sole metadata node needs for a restart.
+  for (const std::string& name : cluster.get_storage_names()) cluster.start_node(name);
+  CO_ASSERT_OK(co_await cluster.wait_until_ready());
   ClusterConnection& connection = cluster.get_connection();
   const GetIncarnationRequest contact{{.session_id = kSessionId}};
   CO_ASSERT_OK(co_await create_open_file(connection));
