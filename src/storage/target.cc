@@ -1,5 +1,7 @@
 #include "storage/target.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <optional>
 
 #include "cluster/connection.h"
@@ -24,6 +26,12 @@ namespace {
 constexpr size_t kDeletionStepSize = 4096;
 constexpr Duration kMapFetchTimeout = 200ms;
 constexpr Duration kSpaceCheckInterval = 50ms;
+// The request memory that the puts to a stalled disk may keep, if other targets share the server.
+constexpr uint64_t kRequestMemoryShare = 2 * kMiB;
+// A disk is stalled once puts have waited this long, and none has succeeded.
+constexpr Duration kPutStallTimeout = 5s;
+// What a put takes of the request memory beside its data.
+constexpr uint64_t kPutOverheadBytes = 4 * kKiB;
 // For the page that unseals a shard's change log on full targets, and one retry.
 constexpr uint64_t kReserveBytesPerShard = 2 * kDiskBlockSize;
 constexpr std::string_view kRevocationFileName = "revoked";
@@ -64,11 +72,12 @@ class TargetService {
  public:
   TargetService(storage::BlobStore& store, storage::LogPositions& log_positions,
                 const storage::Witness& witness, TargetId target_id, RpcServer& server,
-                ClusterConnection& connection)
+                ClusterConnection& connection, bool shares_server)
       : store_(store),
         log_positions_(log_positions),
         witness_(witness),
         target_id_(target_id),
+        shares_server_(shares_server),
         connection_(connection),
         capabilities_(server.get_cluster_secret()),
         receipts_(server.get_cluster_secret()),
@@ -93,7 +102,39 @@ class TargetService {
   }
 
  private:
+  struct DetachedPut {
+    Identity caller;
+    std::optional<Result<PutBlobReply>> reply;
+    Event finished;
+  };
+
   Task<Result<PutBlobReply>> put_blob(const Identity& caller, PutBlobRequest request) {
+    if (pending_put_bytes_ == 0) put_stall_time_ = get_time() + kPutStallTimeout;
+    if (shares_server_ && pending_put_bytes_ + request.data.size() > kRequestMemoryShare)
+      return put_blob_unless_stalled(caller, std::move(request));
+    return store_blob(caller, std::move(request));
+  }
+
+  // A stall ends the request, which frees its request memory. The put continues, because a write cannot be
+  // cancelled, and it must count in the disk's queue until it ends.
+  Task<Result<PutBlobReply>> put_blob_unless_stalled(const Identity& caller, PutBlobRequest request) {
+    const auto put = std::make_shared<DetachedPut>();
+    put->caller = caller;
+    if (get_time() < put_stall_time_) tasks_.spawn(run_detached_put(put, std::move(request)));
+    while (!put->reply && get_time() < put_stall_time_) co_await put->finished.wait_until(put_stall_time_);
+    if (put->reply) co_return std::move(*put->reply);
+    co_return make_error(ErrorCode::kBusy, "target {} has stored no blob for {} s, while {} bytes wait",
+                         target_id_, to_seconds(kPutStallTimeout), pending_put_bytes_);
+  }
+
+  Task<> run_detached_put(std::shared_ptr<DetachedPut> put, PutBlobRequest request) {
+    co_await store_result(store_blob(put->caller, std::move(request)), put->reply, &put->finished);
+  }
+
+  Task<Result<PutBlobReply>> store_blob(const Identity& caller, PutBlobRequest request) {
+    const uint64_t request_bytes = request.data.size() + kPutOverheadBytes;
+    pending_put_bytes_ += request_bytes;
+    const absl::Cleanup finish_put = [&] { pending_put_bytes_ -= request_bytes; };
     RIDGE_CO_TRY(authorize_io_class(caller, request.io_class));
     if (caller.role == Role::kUser) request.flow_id.user_id = caller.user_id;
     const BlobId blob_id = request.blob_id;
@@ -135,6 +176,7 @@ class TargetService {
                              target_id_);
     }
     RIDGE_CO_TRY(status);
+    put_stall_time_ = get_time() + kPutStallTimeout;
     collector_.record_put(blob_id);
     PutBlobReply reply{.disk_time = get_time() - start_time};
     if (needs_receipt) reply.receipt = receipts_.issue_receipt(caller, blob, fingerprint);
@@ -239,6 +281,9 @@ class TargetService {
   storage::LogPositions& log_positions_;
   const storage::Witness& witness_;
   TargetId target_id_;
+  bool shares_server_;
+  uint64_t pending_put_bytes_ = 0;
+  TimePoint put_stall_time_;  // Valid while `pending_put_bytes_` is not 0.
   TimePoint next_space_check_time_ = TimePoint::min();
   ClusterConnection& connection_;
   CapabilityAuthority capabilities_;
@@ -256,6 +301,7 @@ class TargetService {
 class Target::Implementation {
  public:
   std::unique_ptr<storage::BlobStore> store;
+  bool shares_server = false;
   RevokedKeyList revoked_keys;
   std::optional<storage::ListFile> revocation_file;
   std::optional<storage::LogPositions> log_positions;
@@ -265,6 +311,7 @@ class Target::Implementation {
 
 Task<Result<std::unique_ptr<Target>>> Target::open(TargetOptions options, uint64_t cluster_id) {
   auto implementation = std::make_unique<Implementation>();
+  implementation->shares_server = options.shares_server;
   RIDGE_CO_ASSIGN(implementation->store, co_await storage::BlobStore::open(std::move(options), cluster_id));
   const storage::TargetDirectory& directory = implementation->store->get_directory();
   RevokedKeyList& revoked_keys = implementation->revoked_keys;
@@ -306,7 +353,8 @@ void Target::start(RpcServer& server, ClusterConnection& connection) {
   RIDGE_ASSERT(get_id() != TargetId{});
   start_witness(server);
   implementation_->service.emplace(*implementation_->store, *implementation_->log_positions,
-                                   *implementation_->witness, get_id(), server, connection);
+                                   *implementation_->witness, get_id(), server, connection,
+                                   implementation_->shares_server);
 }
 
 Task<Status> Target::test_disk() { return implementation_->store->rewrite_superblock(); }

@@ -1,6 +1,5 @@
 """Storage disks that return unusual errors or wrong bytes, change their directory, or hang."""
 
-import contextlib
 import errno
 import itertools
 import os
@@ -14,7 +13,6 @@ from disk_images import move_to_disk_image, requires_loop_devices
 from faulty_file import filter_reads, requires_fuse_mount
 from file_trees import make_bytes, read_files, write_files
 from harness import wait_until
-from known_issues import check_outcome, mark_known_issue
 from test_disk_faults import list_targets, requires_tracing, restart_with_tracer
 
 FILE_SIZE = 50_000
@@ -255,7 +253,6 @@ def test_status_names_a_failed_disk_whose_directory_holds_another(start_cluster,
 
 @pytest.mark.slow
 @requires_loop_devices
-@mark_known_issue("several hung disks hold all request memory of their server", is_deterministic=False)
 def test_put_reaches_the_healthy_disk_beside_six_hung_ones(start_cluster, tmp_path):
     cluster = start_cluster("--targets", 7, "--capacity", "2G", storage_count=1, has_trash=True)
     cluster.run_local("kill", "storage-0")
@@ -279,8 +276,6 @@ def test_put_reaches_the_healthy_disk_beside_six_hung_ones(start_cluster, tmp_pa
                 writer.kill()
             (tmp_path / "new").write_bytes(os.urandom(4 << 20))
             writer = cluster.spawn("cp", tmp_path / "new", "ridge:/new")
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                writer.wait(timeout=20)
-            check_outcome(writer.returncode, 0)
+            assert writer.wait(timeout=120) == 0
         finally:
             subprocess.run(["/sbin/fsfreeze", "--unfreeze", backplane], check=True)

@@ -66,6 +66,50 @@ SIMULATION_TEST_F(DiskFailure, AHungDiskDelaysNeitherTheStartNorTheRequestsOfThe
   EXPECT_TRUE((co_await get_report("/data/target-1")).is_reachable);
 }
 
+SIMULATION_TEST_F(DiskFailure, SeveralHungDisksLeaveRequestMemoryToTheOthers) {
+  constexpr uint32_t kHungCount = 6;
+  co_await start_cluster({.meta_count = 1,
+                          .storage_count = 1,
+                          .targets_per_server = kHungCount + 1,
+                          .thread_count = 1,
+                          .target = {.capacity_bytes = kGiB, .is_rotational = true}});
+  CO_ASSERT_OK(co_await cluster->wait_until_ready(120s, kHungCount + 1));
+  const TargetId healthy_id = (co_await get_report()).id;
+  std::vector<TargetId> hung_ids;
+  for (uint32_t index = 1; index <= kHungCount; ++index) {
+    const std::string directory = fmt::format("/data/target-{}", index);
+    hung_ids.push_back((co_await get_report(directory)).id);
+    get_disk().set_conditions({.latency = {100h, 100h}}, directory);
+  }
+  const Bytes data = Bytes::take_string(std::string(kChunkSize, 'x'));
+  PutBlobRequest request{.checksum = compute_checksum(data.view()), .data = data};
+  // The disks admit more than the server's request memory. A repeated put waits for the first with its id.
+  for (const bool is_repeated : {false, true}) {
+    std::vector<Task<Result<PutBlobReply>>> puts;
+    for (uint64_t index = 0; index < 6; ++index) {
+      request.blob_id = make_blob_id(make_grant_id(ShardId{1}, 1), index);
+      for (const TargetId hung_id : hung_ids) puts.push_back(get_connection().call_target(hung_id, request));
+    }
+    puts.push_back(get_connection().call_target(healthy_id, request));
+    EXPECT_OK((co_await when_all(std::move(puts))).back()) << "is_repeated is " << is_repeated;
+  }
+}
+
+SIMULATION_TEST_F(DiskFailure, ADiskTakesLargePutsAgainAfterAStall) {
+  co_await start_cluster({.meta_count = 1, .storage_count = 1, .targets_per_server = 3, .thread_count = 1});
+  CO_ASSERT_OK(co_await cluster->wait_until_ready(120s, 3));
+  const TargetId target_id = (co_await get_report()).id;
+  const Bytes data = Bytes::take_string(std::string(kChunkSize, 'x'));
+  const PutBlobRequest request{.blob_id = make_blob_id(make_grant_id(ShardId{1}, 1), 0),
+                               .checksum = compute_checksum(data.view()),
+                               .data = data};
+  get_disk().set_conditions({.latency = {7s, 7s}}, kDirectory);
+  EXPECT_ERROR(co_await get_connection().call_target(target_id, request), ErrorCode::kBusy);
+  get_disk().set_conditions({}, kDirectory);
+  co_await sleep_for(8s);
+  EXPECT_OK(co_await get_connection().call_target(target_id, request));
+}
+
 SIMULATION_TEST_F(DiskFailure, ADiskIsReplacedWhileItsServerRuns) {
   co_await start_cluster({.meta_count = 1, .storage_count = 2});
   const std::vector<TestFile> files = co_await put_files(5, 10'000, kTwoMirrors);
