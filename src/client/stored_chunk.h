@@ -11,6 +11,7 @@ struct StoredChunk {
 
   GrantedBlobIds blob_ids;
   ChunkUpload upload;
+  uint64_t map_epoch = 0;  // No put of the chunk has used an older cluster map.
 };
 
 using StoredChunks = std::vector<std::unique_ptr<StoredChunk>>;

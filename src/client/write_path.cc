@@ -26,6 +26,7 @@ class PendingCommit {
       : chunks_(std::move(chunks)), connection_(connection) {
     write.map_epoch = connection.get_map()->epoch;
     for (std::unique_ptr<StoredChunk>& chunk : chunks_) {
+      write.map_epoch = std::min(write.map_epoch, chunk->map_epoch);
       write.chunks.push_back(chunk->upload.get_write());
       if (write.chunks.back().redundancy_mode == RedundancyMode::kClaimed)
         chunk.swap(chunks_[claimed_count_++]);
@@ -96,6 +97,7 @@ GrantPool& WritePath::get_grant_pool(ShardId shard_id) {
 Task<Result<std::unique_ptr<StoredChunk>>> WritePath::store_chunk(ShardId shard_id, const FileLayout& layout,
                                                                   ChunkData data) {
   auto chunk = std::make_unique<StoredChunk>(get_grant_pool(shard_id), chunk_writer_);
+  chunk->map_epoch = caller_.get_connection().get_map()->epoch;
   const bool is_small = data.data.size() <= kMaxWaitingChunkBytes;
   RIDGE_CO_TRY(co_await chunk->upload.store(layout, std::move(data)));
   const Duration timeout = std::min(last_commit_duration_ / kRedundancyWaitDivisor, kMaxRedundancyWait);

@@ -42,6 +42,9 @@ bool MapTracker::update_mark(TargetMark& mark, const TargetInfo& target) const {
   const bool changes_flags = mark.is_failed != is_failed || mark.is_draining != target.is_draining ||
                              ((mark.pool_id != target.pool_id || mark.group_id != target.group_id) &&
                               !RIDGE_IS_BUG_PLANTED("regrouping-not-rechecked"));
+  if (mark.reconcile_sequence != target.reconcile_sequence &&
+      is_feature_enabled(Feature::kFormatVersion6, map_->format_version))
+    mark.reconcile_epoch = target.epoch;
   mark.pool_id = target.pool_id;
   mark.group_id = target.group_id;
   mark.is_failed = is_failed;
@@ -100,6 +103,17 @@ bool MapTracker::is_late_blob(const BlobRef& blob) const {
          get_grant_id(blob.blob_id) < record_.marks[index].first_safe_grant_id;
 }
 
+void MapTracker::record_writer_epoch(Transaction& transaction, uint64_t writer_map_epoch) {
+  if (writer_map_epoch == 0 || writer_map_epoch >= max_reconcile_epoch_) return;
+  const GrantId next_grant_id = grants_.get_next_grant_id();
+  bool is_changed = false;
+  for (TargetMark& mark : record_.marks) {
+    if (writer_map_epoch < mark.reconcile_epoch)
+      is_changed |= std::exchange(mark.first_safe_grant_id, next_grant_id) != next_grant_id;
+  }
+  if (is_changed) store_record(transaction);
+}
+
 void MapTracker::repeat_verification(Transaction& transaction, const TargetSet& target_ids) {
   bool is_changed = false;
   for (const TargetId target_id : target_ids) {
@@ -127,8 +141,10 @@ bool MapTracker::can_verify(size_t target_index) const {
 
 void MapTracker::update_unchecked_targets() {
   unchecked_target_ids_.clear();
+  max_reconcile_epoch_ = 0;
   for (uint32_t index = 0; index < record_.marks.size(); ++index) {
     const TargetMark& mark = record_.marks[index];
+    max_reconcile_epoch_ = std::max(max_reconcile_epoch_, mark.reconcile_epoch);
     if (mark.is_in_pass || mark.is_in_failure_pass || mark.needs_recheck || can_verify(index))
       unchecked_target_ids_.insert(TargetId{index + 1});
   }

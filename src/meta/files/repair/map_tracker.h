@@ -45,6 +45,9 @@ class MapTracker {
   bool refuses_new_blobs(TargetId target_id) const;
   // True if the uncommitted blob may have been stored before its target last restarted or found damage.
   bool is_late_blob(const BlobRef& blob) const;
+  // A writer whose map is from before a target's restart may have reached the disk that a copy has displaced.
+  // This makes the blobs of all open grants on such a target late, and so also the writer's later redundancy.
+  void record_writer_epoch(Transaction& transaction, uint64_t writer_map_epoch);
   uint64_t get_reconcile_sequence(TargetId target_id) const {
     return record_.marks.at(to_integer(target_id) - 1).reconcile_sequence;
   }
@@ -86,6 +89,7 @@ class MapTracker {
     PoolId pool_id{};            // It changes when a disk claims an id that a restore has reserved.
     PlacementGroupId group_id{};
     bool is_in_failure_pass = false;
+    uint64_t reconcile_epoch = 0;  // A map of this epoch has `reconcile_sequence`. From format version 6 on.
   };
 
   struct Record {
@@ -110,6 +114,7 @@ class MapTracker {
   std::shared_ptr<const ClusterMap> map_;
   uint64_t placement_version_ = 0;
   TargetSet unchecked_target_ids_;
+  uint64_t max_reconcile_epoch_ = 0;  // Of the marks.
   bool has_down_target_ = false;
   Condition changed_;
 };

@@ -192,6 +192,7 @@ Status ContentService::write_file(Transaction& transaction, Inode& inode, Sessio
   RIDGE_TRY(state_.grants.check_claim(session_id, blobs));
   RIDGE_TRY(check_targets(transaction, blobs, write.map_epoch));
   RIDGE_TRY(verify_chunks(inode.id, write));
+  if (!blobs.empty()) state_.map_tracker.record_writer_epoch(transaction, write.map_epoch);
   RIDGE_TRY(state_.late_blobs.check_new_blobs(blobs));
   const ChangeKind kind = options.should_keep_snapshot ? ChangeKind::kTruncatingOpen : ChangeKind::kWrite;
   RIDGE_ASSIGN(const ChangePermit permit, check_change(state_, transaction, inode, kind));
