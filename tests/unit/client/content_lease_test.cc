@@ -49,6 +49,7 @@ class ContentLeasing : public ClientFixture, private ExternalCache {
   std::vector<Link> links;
   bool uses_leases = true;
   int drop_count = 0;
+  int refresh_count = 0;
   InodeId inode_id{};  // Of the last link.
   uint64_t cached_size = 0;
   uint32_t cached_mode = 0;
@@ -86,6 +87,7 @@ class ContentLeasing : public ClientFixture, private ExternalCache {
     co_return;
   }
   Task<> refresh_size(InodeId changed_id) override {
+    ++refresh_count;
     co_await sleep_for(refresh_delay);
     CO_ASSERT_ASSIGN(const InodeReply reply, co_await mount_->get_namespace().get_inode({}, changed_id));
     cached_size = reply.attributes.size;
@@ -117,6 +119,13 @@ SIMULATION_TEST_F(ContentLeasing, EveryKindOfSaveWaitsForTheRefresh) {
   CO_ASSERT_OK(co_await file.punch_hole({0, 2}));
   EXPECT_FALSE(cached_page_ids.contains(inode_id));
   EXPECT_EQ(cached_size, 5U);
+}
+
+SIMULATION_TEST_F(ContentLeasing, DISABLED_SuccessiveExtensionsRecallAnIdleMountOnce) {
+  CO_ASSERT_OK(co_await start_with_files());
+  refresh_count = 0;
+  for (size_t size = 1; size <= 10; ++size) CO_ASSERT_OK(co_await put_bytes(size));
+  EXPECT_LE(refresh_count, 1) << "each extension recalls the mount";
 }
 
 SIMULATION_TEST_F(ContentLeasing, OverwriteRecallsOnlyAMountThatHasCachedPagesSinceItsLastRecall) {
