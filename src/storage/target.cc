@@ -28,8 +28,9 @@ constexpr Duration kMapFetchTimeout = 200ms;
 constexpr Duration kSpaceCheckInterval = 50ms;
 // The request memory that the puts to a stalled disk may keep, if other targets share the server.
 constexpr uint64_t kRequestMemoryShare = 2 * kMiB;
-// A disk is stalled once puts have waited this long, and none has succeeded.
-constexpr Duration kPutStallTimeout = 5s;
+// A disk is stalled once puts have waited this long, and none has succeeded. This is just below
+// CallOptions::timeout, so a slow disk keeps its puts, and those to the other disks do not time out.
+constexpr Duration kPutStallTimeout = 25s;
 // What a put takes of the request memory beside its data.
 constexpr uint64_t kPutOverheadBytes = 4 * kKiB;
 // For the page that unseals a shard's change log on full targets, and one retry.

@@ -103,7 +103,7 @@ SIMULATION_TEST_F(DiskFailure, ADiskTakesLargePutsAgainAfterAStall) {
   const PutBlobRequest request{.blob_id = make_blob_id(make_grant_id(ShardId{1}, 1), 0),
                                .checksum = compute_checksum(data.view()),
                                .data = data};
-  get_disk().set_conditions({.latency = {7s, 7s}}, kDirectory);
+  get_disk().set_conditions({.latency = {28s, 28s}}, kDirectory);
   EXPECT_ERROR(co_await get_connection().call_target(target_id, request), ErrorCode::kBusy);
   get_disk().set_conditions({}, kDirectory);
   co_await sleep_for(8s);
