@@ -10,4 +10,7 @@ Found by a model-run check.
 
 **Test.** `test_descriptor_of_a_removed_directory_is_usable_after_a_stat`.
 
-**Remaining.** A caller that the mount cannot inspect still gets ESTALE once: `test_uninspectable_caller_uses_the_descriptor_of_a_removed_directory`.
+**Without access to the caller** the first call still gave ESTALE. An unknown call now counts as one on a descriptor while the directory is open on this mount. If it has a path
+after all, it acts on the directory that its lookup found, as in the same race on a local file system. The test is `test_uninspectable_caller_uses_the_descriptor_of_a_removed_directory`.
+
+**Remaining.** Linux does not report an `O_PATH` open, so an unknown `fstat` or `fchdir` on such a descriptor still gets ESTALE once.

@@ -10,6 +10,7 @@ A rest of [an earlier bug](chmod-loop-starves-writes.md), which a model that did
 [a notification](m1-paused-mount.md) raises the size. `read_kernel_size` fails after the same time, so a truncation that may be the rollback of a failed write gets EIO.
 
 **Rejected.** Keeping the directory open in the mount itself: the last RELEASE arrives after `close` has returned, so an `umount` could fail with EBUSY.
+By reading, an inotify watch does not help either: it holds no mount, but it also keeps only the inode, and the entry is still evicted.
 
 **Test.** `test_size_is_refreshed_without_a_private_mount`, and `test_calls_return_after_an_eviction_under_the_root_lock` for both timeouts.
 

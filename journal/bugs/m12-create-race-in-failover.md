@@ -10,6 +10,9 @@ an end would let a dead mount block the name until its session expires.
 **Failed attempt.** A reservation of 30 s. The kernel does not say that no create will follow a lookup: after an ESTALE, `open("missing/file", O_CREAT)` reserves `missing`.
 Without any fault, another mount's `mkdir` of it then waited 30 s instead of 1 s.
 
+**Why the mount cannot decide alone.** The retry's CREATE already opens a regular file that exists. Two cases are left. The name has become a symbolic link or a special file,
+which the reply to a CREATE cannot name. Or the create came as MKNOD from a call with unknown flags, so that neither EEXIST nor success is known to be right.
+
 **Test.** `Sessions.NameReservationSurvivesAFailover`.
 
 **Cost.** One log write for each such retry. Not measured.

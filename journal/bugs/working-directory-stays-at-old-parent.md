@@ -9,6 +9,6 @@ Found by a model-run check.
 
 **Cost.** One more inspection of the caller, only for the lookup of a moved directory.
 
-**Remaining.** A second node still results from an unknown call, from the kernel's retry, from the last name of a rename, and from a second move after an `O_PATH` open.
+**Remaining.** [Journal 865](../865-moves-that-no-request-confirms.md) closes three more cases, and lists the rest.
 
 **Tests.** `test_mount_parent_after_move.py`, `test_own_rename_keeps_a_working_directory_whose_name_was_reused`.

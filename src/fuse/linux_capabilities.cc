@@ -1,13 +1,12 @@
 #include "fuse/linux_capabilities.h"
 
-#include <fmt/format.h>
 #include <linux/capability.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
-#include <fstream>
 
+#include "fuse/proc_file.h"
 #include "fuse/proc_inspector.h"
 
 namespace ridge {
@@ -19,7 +18,7 @@ constexpr uint32_t kFileCapabilityMask = CAP_TO_MASK(CAP_CHOWN) | CAP_TO_MASK(CA
 
 // The format is that of user_namespaces(7).
 std::vector<MappedIdRange> read_id_map(pid_t thread_id, std::string_view file_name) {
-  std::ifstream file(fmt::format("/proc/{}/{}", thread_id, file_name));
+  std::istringstream file = read_proc_file(thread_id, file_name);
   std::vector<MappedIdRange> ranges;
   uint32_t inner_id = 0;
   for (MappedIdRange range; file >> inner_id >> range.first_id >> range.count;) ranges.push_back(range);

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <fstream>
 #include <latch>
 #include <thread>
 
@@ -150,6 +151,20 @@ Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogPr
   co_return status.value_or(Status());
 }
 
+// The kernel refuses each change of an inode whose owner or group the mount's user namespace does not map.
+// The format is that of user_namespaces(7). A kernel without user namespaces has no such file.
+Status check_id_mapping(std::string_view id_type, uint32_t id) {
+  std::ifstream file(fmt::format("/proc/self/{}_map", id_type));
+  if (!file) return {};
+  for (uint32_t first_id = 0, outer_id = 0, count = 0; file >> first_id >> outer_id >> count;) {
+    if (id >= first_id && id - first_id < count) return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the key acts as {} {}, which this user namespace lacks, so the mount could not use the "
+                    "files that it creates; map that id to itself, or mount with -o ro",
+                    id_type, id);
+}
+
 }  // namespace
 
 Status apply_mount_options(const std::vector<std::string>& names, MountOptions& options) {
@@ -197,6 +212,10 @@ Status check_mount_requirements(const MountOptions& options) {
         "the key acts as uid {}, but the kernel checks permissions for uid {}, which could not use "
         "the files that it creates; use a key for uid {}",
         identity.user_id, ::geteuid(), ::geteuid());
+  }
+  if (identity.role == Role::kUser && std::ranges::count(options.fuse_options, "ro") == 0) {
+    RIDGE_TRY(check_id_mapping("uid", identity.user_id));
+    if (!identity.group_ids.empty()) RIDGE_TRY(check_id_mapping("gid", identity.group_ids.front()));
   }
   return check_host_requirements();
 }

@@ -12,33 +12,16 @@
 #include <iterator>
 #include <set>
 #include <sstream>
-#include <thread>
 
 #include "cluster/load_reporter.h"
+#include "fuse/proc_file.h"
 
 namespace ridge {
 namespace {
 
 constexpr uint64_t get_signal_bit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
 
-// Returns the contents of /proc/TID/status, or nothing if the thread has ended or is hidden. A process at its
-// descriptor limit must not take that for a caller without groups or signals.
-std::istringstream read_thread_status(pid_t thread_id) {
-  std::stringstream contents;
-  const auto read_file = [&contents, path = fmt::format("/proc/{}/status", thread_id)] {
-    const std::ifstream file(path);
-    if (!file) return errno;
-    contents << file.rdbuf();
-    return 0;
-  };
-  if (read_file() == EMFILE) {
-    // The limit applies to each descriptor table, and this thread gets an empty one.
-    std::thread([&] {
-      if (::close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0) read_file();
-    }).join();
-  }
-  return std::istringstream(std::move(contents).str());
-}
+std::istringstream read_thread_status(pid_t thread_id) { return read_proc_file(thread_id, "status"); }
 
 // Returns at most one string.
 std::vector<std::string> read_job_variable(pid_t thread_id) {
@@ -133,8 +116,7 @@ std::optional<std::vector<uint32_t>> ProcInspector::list_ancestor_users(pid_t th
   if (thread_id == 0) return std::nullopt;
   std::set<uint32_t> user_ids;
   // It survives `sudo`, `su` and the exit of the parent. The ancestors have the same, or are a login service.
-  if (uint32_t login_id = 0; std::ifstream(fmt::format("/proc/{}/loginuid", thread_id)) >> login_id)
-    user_ids.insert(login_id);
+  if (uint32_t login_id = 0; read_proc_file(thread_id, "loginuid") >> login_id) user_ids.insert(login_id);
   std::set<pid_t> visited_ids = {0};
   for (std::vector<pid_t> pending_ids = {thread_id}; !pending_ids.empty();) {
     const pid_t process_id = pending_ids.back();

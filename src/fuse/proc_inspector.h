@@ -30,6 +30,7 @@ class ProcInspector final : public CallerInspector {
   Task<std::optional<PathCall>> inspect_path_call(pid_t thread_id) override;
 
   // system_call.cc
+  Task<bool> is_call_unknown(pid_t thread_id) override;
   Task<bool> is_descriptor_call(pid_t thread_id) override;
   Task<bool> may_return_times(pid_t thread_id) override;
   Task<bool> is_changing_directory(pid_t thread_id) override;

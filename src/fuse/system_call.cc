@@ -242,6 +242,11 @@ Task<> ProcInspector::wait_for_call_return(pid_t thread_id) {
   }
 }
 
+Task<bool> ProcInspector::is_call_unknown(pid_t thread_id) {
+  const int64_t number = (co_await read_system_call(thread_id)).number;
+  co_return number == kNoSystemCall || number == SYS_io_uring_enter;
+}
+
 Task<bool> ProcInspector::is_descriptor_call(pid_t thread_id) {
   const SystemCall call = co_await read_system_call(thread_id);
   if (call.number == SYS_utimensat) co_return call.arguments[1] == 0;  // futimens(3) passes no path.

@@ -180,6 +180,12 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   }
   RIDGE_CO_TRY(take_create_error(request));
   co_await context.rename_cycles.prepare_getattr(thread_id, request.get_node_id());
+  // A retry that has failed earlier leaves its mark to the thread's next call.
+  if (context.rename_cycles.take_removed_parent(thread_id, request.get_node_id()) && request.is_retry() &&
+      co_await context.inspector.may_rename(thread_id)) {
+    context.retries.erase(thread_id);
+    co_return Error{ErrorCode::kNotFound, "the directory of the rename's target was removed"};
+  }
   RIDGE_CO_ASSIGN(const std::optional<Attributes> walked, co_await find_walked_attributes(request, inode_id));
   if (walked && walked->type == FileType::kDirectory) {
     if (!context.rename_cycles.is_counting_requests(thread_id)) context.walks.enable_inline_steps(thread_id);

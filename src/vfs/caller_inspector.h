@@ -115,6 +115,8 @@ class CallerInspector {
 
   // For the functions of this group, the thread must be waiting for the reply to a request.
 
+  // True if the mount cannot tell which operation the thread is in.
+  virtual Task<bool> is_call_unknown(pid_t thread_id) = 0;
   // True for fstat(2), fchmod(2) and the other calls on the attributes of a descriptor, which look up no
   // path.
   virtual Task<bool> is_descriptor_call(pid_t thread_id) = 0;

@@ -124,6 +124,7 @@ class DirectoryNodes {
   bool uses_aliases() const { return uses_aliases_; }
   // The kernel keeps the flocks of a directory in its node, so all opens must share one node.
   void add_opens(NodeId node_id, int count);
+  bool is_open(NodeId node_id) const { return nodes_.contains(node_id) && nodes_.at(node_id).open_count > 0; }
   // Returns true if the node or an ancestor was replaced. The directories of its path then keep their nodes.
   bool pin_replacement(NodeId node_id);
   // The directory gets no further alias.

@@ -101,7 +101,7 @@ Task<Status> handle_opendir(Request& request, InodeId inode_id, FileInfo file) {
   }
   // The kernel has checked the mode. The listing is empty.
   if (reply.has_error_code(ErrorCode::kStaleHandle)) {
-    if (const auto removed = co_await find_removed_directory(request))
+    if (const auto removed = co_await find_removed_directory(request, /*has_path=*/true))
       reply = InodeReply{.attributes = *removed};
   }
   RIDGE_CO_TRY(reply);
@@ -155,7 +155,7 @@ Task<Status> handle_releasedir(Request& request, uint64_t handle_id) {
 
 }  // namespace
 
-Task<std::optional<Attributes>> find_removed_directory(const Request& request) {
+Task<std::optional<Attributes>> find_removed_directory(const Request& request, bool has_path) {
   MountContext& context = request.get_context();
   const Attributes* recorded = context.directory_nodes.find_attributes(request.get_node_id());
   if (recorded == nullptr || request.has_replied() || RIDGE_IS_BUG_PLANTED("removed-directory-gives-estale"))
@@ -165,6 +165,10 @@ Task<std::optional<Attributes>> find_removed_directory(const Request& request) {
   // The last lookup can be that of an earlier call, and Linux repeats no call on a descriptor.
   if (!context.thread_lookups.is_last_result(request.get_thread_id(), request.get_node_id()) ||
       request.is_retry() || co_await context.inspector.is_descriptor_call(request.get_thread_id()))
+    co_return attributes;
+  // An unknown call may have a descriptor. If it has a path instead, it takes effect at its lookup.
+  if (!has_path && context.directory_nodes.is_open(request.get_node_id()) &&
+      co_await context.inspector.is_call_unknown(request.get_thread_id()))
     co_return attributes;
   if (!request.has_replied()) context.thread_lookups.clear_lookups(request.get_thread_id());
   co_return std::nullopt;

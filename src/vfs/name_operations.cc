@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <cstdio>
@@ -81,32 +82,55 @@ enum class MovedNodeChoice : uint8_t {
   kMove,           // The call recovers if the move fails, and its next request shows that it has not.
   kTemporaryNode,  // The call keeps no reference, so a later lookup can still make the move.
   kSecondNode,
+  kHelperMove,  // No request would show whether the move has worked, so a helper makes it before a retry.
 };
 
-Task<MovedNodeChoice> choose_moved_node(const Request& request, std::string_view name) {
-  using enum MovedNodeChoice;
-  if (co_await request.get_inspector().is_lookup_retried(request.get_thread_id())) co_return kMove;
-  const std::optional<PathCall> call =
-      co_await request.get_inspector().inspect_path_call(request.get_thread_id());
-  if (!call) co_return kSecondNode;
+bool has_last_name(const PathCall& call, std::string_view name) {
   const auto ends_with_name = [name](const PathCall::Path& path) {
     return !path.components.empty() && path.components.back().name == name;
   };
-  if (!ends_with_name(call->path) && !ends_with_name(call->new_path)) co_return kMove;
+  return ends_with_name(call.path) || ends_with_name(call.new_path);
+}
+
+Task<MovedNodeChoice> choose_moved_node(const Request& request, std::string_view name) {
+  using enum MovedNodeChoice;
+  CallerInspector& inspector = request.get_inspector();
+  const std::optional<PathCall> call = co_await inspector.inspect_path_call(request.get_thread_id());
+  if (!call) co_return co_await inspector.is_lookup_retried(request.get_thread_id()) ? kMove : kSecondNode;
+  if (!has_last_name(*call, name)) co_return kMove;
   switch (call->kind) {
     case PathCallKind::kStat:
-    case PathCallKind::kOpen:
       co_return kMove;
+    case PathCallKind::kOpen:
+      if ((call->open_flags & O_PATH) != 0) co_return kHelperMove;
+      // An open for writing gives EISDIR without a further request.
+      co_return (call->open_flags & (O_ACCMODE | O_TRUNC)) == 0 ? kMove : kTemporaryNode;
     case PathCallKind::kRename:
       co_return kSecondNode;
     default:
-      co_return kTemporaryNode;
+      co_return co_await inspector.is_changing_directory(request.get_thread_id()) ? kMove : kTemporaryNode;
   }
+}
+
+// For the lookup of a retry, which would not recover from a failed move. True if the kernel has the directory
+// below its earlier parent, and the call keeps no reference to a directory.
+Task<bool> should_defer_move(const Request& request, std::string_view name, InodeId inode_id) {
+  MountContext& context = request.get_context();
+  if (!context.directory_nodes.find_movable_node(request.get_node_id(), inode_id)) co_return false;
+  const std::optional<PathCall> call = co_await context.inspector.inspect_path_call(request.get_thread_id());
+  if (!call || call->kind == PathCallKind::kRename) co_return false;
+  if (call->kind == PathCallKind::kOpen &&
+      (has_last_name(*call, name) || (call->open_flags & (O_DIRECTORY | O_PATH)) != 0))
+    co_return false;
+  // A temporary node would invalidate the entry of a node that another lookup has moved meanwhile.
+  co_return !co_await context.inspector.is_changing_directory(request.get_thread_id()) &&
+      context.directory_nodes.find_movable_node(request.get_node_id(), inode_id);
 }
 
 // Asks the kernel to move its node of a directory that another client moved, for the working directories
 // below it, if the caller would recover from a failure. Returns false if it has not replied.
-Task<bool> reply_with_moved_directory(Request& request, const Attributes& attributes, std::string_view name) {
+Task<Result<bool>> reply_with_moved_directory(Request& request, const Attributes& attributes,
+                                              std::string_view name) {
   DirectoryNodes& nodes = request.get_context().directory_nodes;
   const auto find_node = [&] { return nodes.find_movable_node(request.get_node_id(), attributes.inode_id); };
   if (!find_node()) co_return false;
@@ -116,6 +140,11 @@ Task<bool> reply_with_moved_directory(Request& request, const Attributes& attrib
     co_await reply_with_directory(
         request, attributes, nodes.add_temporary_node({request.get_node_id(), name}, attributes.inode_id));
     co_return true;
+  }
+  if (const std::optional<std::string> parent_path = nodes.find_path(request.get_node_id());
+      choice == MovedNodeChoice::kHelperMove && parent_path && !request.has_replied()) {
+    co_return request.get_context().rename_cycles.schedule_move(request.get_thread_id(),
+                                                                {request.get_node_id(), name}, *parent_path);
   }
   NodeMove move{.destination = {request.get_node_id(), name}};
   if (request.get_namespace().get_leases().is_enabled()) {
@@ -336,9 +365,10 @@ Task<Status> handle_repeated_lookup(Request& request, Link link, Retry retry,
     const TargetKind kind = co_await classify_target(request, link, inode_id);
     if (kind == TargetKind::kReplaceable) context.rename_cycles.keep_source(lookup);
     retry.is_target_nonempty = kind == TargetKind::kNonempty;
-    retry.directory_node_id = kind == TargetKind::kReplaceable
-                                  ? context.directory_nodes.add_temporary_node(node_link, inode_id)
-                                  : context.directory_nodes.add_reference(node_link, inode_id);
+    const bool is_temporary =
+        kind == TargetKind::kReplaceable || co_await should_defer_move(request, link.name, inode_id);
+    retry.directory_node_id = is_temporary ? context.directory_nodes.add_temporary_node(node_link, inode_id)
+                                           : context.directory_nodes.add_reference(node_link, inode_id);
     retry.has_fetched_directory = false;
   }
   context.retries.insert(request.get_thread_id(), retry);
@@ -404,7 +434,7 @@ Task<Status> handle_lookup(Request& request, Link link, LeasedNames leased_names
   }
   request.cancel_untried_move(link.name);
   const RenameCycleDetector::Lookup lookup = context.rename_cycles.begin_lookup(
-      request.get_thread_id(), {request.get_node_id(), link.name}, leased_names);
+      request.get_thread_id(), {request.get_node_id(), link.name}, leased_names, request.is_retry());
   RIDGE_CO_TRY(co_await context.rename_cycles.check_source(lookup));
   context.thread_lookups.record_lookup(request.get_thread_id(), {request.get_node_id(), link.name}, {});
   if (context.directory_refresher.is_helper_thread(request.get_thread_id()))
@@ -483,9 +513,10 @@ Task<Status> handle_lookup(Request& request, Link link, LeasedNames leased_names
         context.directory_nodes.add_temporary_node(lookup.link, reply->attributes.inode_id));
     co_return {};
   }
-  if (reply && reply->attributes.type == FileType::kDirectory &&
-      co_await reply_with_moved_directory(request, reply->attributes, link.name)) {
-    co_return {};
+  if (reply && reply->attributes.type == FileType::kDirectory) {
+    RIDGE_CO_ASSIGN(const bool has_replied,
+                    co_await reply_with_moved_directory(request, reply->attributes, link.name));
+    if (has_replied) co_return {};
   }
   if (reply) co_await context.refresher.wait_for_repeated_refresh(reply->attributes.inode_id);
   if (leased_reply) request.mark_as_leased(link, credentials);

@@ -19,8 +19,9 @@ Task<> reply_with_forced_size(Request& request, ForcedSizeTracker::Scope& scope,
 
 // For a request whose inode no longer exists. Returns nullopt if that is no directory, or if the caller has
 // just looked it up and should get ESTALE, because another directory may have its name. Otherwise a removed
-// directory stays usable, as a working directory does on a local file system.
-Task<std::optional<Attributes>> find_removed_directory(const Request& request);
+// directory stays usable, as a working directory does on a local file system. Pass `has_path` if no call on
+// a descriptor sends the request.
+Task<std::optional<Attributes>> find_removed_directory(const Request& request, bool has_path = false);
 
 // Returns the caller's open(2), if a lookup that finds a regular file should also open it. `known_call` may
 // be null. A file that gets a lease is opened for reading without a request.

@@ -30,8 +30,9 @@ bool RenameCycleDetector::is_leased(const Nesting& nesting) {
   return false;
 }
 
-Task<bool> RenameCycleDetector::is_outdated(Nesting nesting) {
-  if (!nodes_.is_ancestor(nesting.ancestor_id, nesting.node_id)) co_return false;
+Task<RenameCycleDetector::NestingState> RenameCycleDetector::fetch_nesting_state(Nesting nesting) {
+  using enum NestingState;
+  if (!nodes_.is_ancestor(nesting.ancestor_id, nesting.node_id)) co_return kCurrent;
   std::vector<InodeId> inode_ids{nodes_.get_inode_id(nesting.node_id)};
   for (const NodeId ancestor_id : nodes_.list_ancestors(nesting.node_id)) {
     inode_ids.push_back(nodes_.get_inode_id(ancestor_id));
@@ -40,14 +41,15 @@ Task<bool> RenameCycleDetector::is_outdated(Nesting nesting) {
   InodeId inode_id = inode_ids.front();
   for (size_t depth = 1; depth < kMaxPathLength && inode_id != inode_ids.back(); ++depth) {
     const Result<InodeReply> reply = co_await names_.get_inode({.is_prechecked = true}, inode_id);
-    if (!reply) co_return false;
+    if (depth == 1 && reply.has_error_code(ErrorCode::kStaleHandle)) co_return kNodeRemoved;
+    if (!reply) co_return kCurrent;
     inode_id = reply->attributes.parent_id;
     // If the source is unknown, it can be any of these ancestors.
     if (inode_id == kRootInode ||
         (nesting.leased_source == LeasedSource::kAncestor && inode_id != inode_ids[depth]))
-      co_return true;
+      co_return kOutdated;
   }
-  co_return false;
+  co_return kCurrent;
 }
 
 RenameCycleDetector::Retry* RenameCycleDetector::count_retry_request(pid_t thread_id) {
@@ -74,14 +76,29 @@ void RenameCycleDetector::begin_retry(pid_t thread_id, const NodeLink& link) {
            .unleased_end_time = retry.unleased_end_time};
 }
 
+Error RenameCycleDetector::schedule_move(pid_t thread_id, const NodeLink& link,
+                                         const std::string& parent_path) {
+  kernel_leases_.suspend_directory_caching();
+  pending_corrections_.insert(thread_id, {link, {{.path = parent_path + "/" + link.name}}});
+  return make_error(ErrorCode::kStaleHandle, "another client has moved the directory '{}'", link.name);
+}
+
+bool RenameCycleDetector::take_removed_parent(pid_t thread_id, NodeId node_id) {
+  if (!is_counting_requests(thread_id)) return false;
+  Retry& retry = retries_.find_or_insert(thread_id);
+  if (!retry.is_parent_removed || retry.refused_link.parent_id != node_id) return false;
+  retry.remaining_request_count = 0;
+  return true;
+}
+
 void RenameCycleDetector::record_rename(pid_t thread_id) {
   last_links_.erase(thread_id);
   if (retries_.find(thread_id) != nullptr) retries_.find_or_insert(thread_id).remaining_request_count = 0;
 }
 
 RenameCycleDetector::Lookup RenameCycleDetector::begin_lookup(pid_t thread_id, const NodeLink& link,
-                                                              LeasedNames leased_names) {
-  Lookup lookup{thread_id, link};
+                                                              LeasedNames leased_names, bool is_retry) {
+  Lookup lookup{.thread_id = thread_id, .link = link, .is_retry = is_retry};
   if (const NodeLink* last = last_links_.find(thread_id);
       last != nullptr && last->parent_id != link.parent_id)
     lookup.source = *last;
@@ -133,7 +150,7 @@ Task<Status> RenameCycleDetector::check_directory(const Lookup& lookup, InodeId 
   if (!node_id) co_return {};
   if (lookup.other_parent_id != 0) {
     // The correction has failed. The kernel finds no cycle if the lookup returns a new node.
-    if (co_await is_outdated({lookup.other_parent_id, *node_id}) &&
+    if (co_await fetch_nesting_state({lookup.other_parent_id, *node_id}) == NestingState::kOutdated &&
         nodes_.is_ancestor(*node_id, lookup.other_parent_id))
       nodes_.retire_node(*node_id);
     co_return {};
@@ -157,12 +174,16 @@ Task<Status> RenameCycleDetector::check_nestings(const Lookup& lookup, std::vect
     co_return {};
   Correction correction{link};
   for (Nesting& nesting : nestings) {
-    if (!co_await is_outdated(nesting) || !nodes_.is_ancestor(nesting.ancestor_id, nesting.node_id)) continue;
+    const NestingState state = co_await fetch_nesting_state(nesting);
+    correction.is_parent_removed |=
+        state == NestingState::kNodeRemoved && nesting.node_id == link.parent_id && !lookup.is_retry;
+    if (state != NestingState::kOutdated || !nodes_.is_ancestor(nesting.ancestor_id, nesting.node_id))
+      continue;
     if (const Result<std::string> path = co_await names_.get_path(nodes_.get_inode_id(nesting.node_id)))
       nesting.path = "." + *path;
     correction.nestings.push_back(std::move(nesting));
   }
-  if (correction.nestings.empty()) co_return {};
+  if (correction.nestings.empty() && !correction.is_parent_removed) co_return {};
   // With leases, the lookups do not show that an unknown call is a rename. mkdir(2) would return the ESTALE.
   if (lookup.may_lease_source && !co_await inspector_.inspect_path_call(thread_id) &&
       co_await directory_refresher_.probe_rename_mutex())
@@ -200,6 +221,7 @@ Task<> RenameCycleDetector::prepare_getattr(pid_t thread_id, NodeId node_id) {
   co_await kernel_leases_.get_names().wait_for_all_names();
   retries_.insert(thread_id, {.refused_link = correction.refused_link,
                               .remaining_request_count = kMaxRetryRequestCount,
+                              .is_parent_removed = correction.is_parent_removed,
                               .checked_node_id = node_id,
                               .unleased_end_time = end_time});
 }

@@ -30,6 +30,7 @@ class RenameCycleDetector {
     LeasedNames leased_names;
     // In a retry, the directory of the rename's other name. Zero for any other lookup.
     NodeId other_parent_id = 0;
+    bool is_retry = false;  // The kernel may not repeat the call again.
   };
 
   RenameCycleDetector(NamespaceClient& names, DirectoryNodes& nodes, const ThreadLookups& thread_lookups,
@@ -45,7 +46,7 @@ class RenameCycleDetector {
 
   // Call the first two for each lookup, and the third before a node is chosen for the directory that it has
   // found. They ask a shard only if the kernel may find a cycle.
-  Lookup begin_lookup(pid_t thread_id, const NodeLink& link, LeasedNames leased_names);
+  Lookup begin_lookup(pid_t thread_id, const NodeLink& link, LeasedNames leased_names, bool is_retry);
   Task<Status> check_source(const Lookup& lookup);
   Task<Status> check_directory(const Lookup& lookup, InodeId directory_id);
   // False if the thread's call may omit those and prepare_getattr() for the directories of its path.
@@ -59,6 +60,12 @@ class RenameCycleDetector {
   // Call it if the lookup of `link` ends in ESTALE for another reason than a cycle. The kernel repeats the
   // walk or the call without leased names, and would return a second ESTALE to the caller.
   void begin_retry(pid_t thread_id, const NodeLink& link);
+  // Returns the ESTALE for the lookup of `link`, whose directory has `parent_path`. At the start of the
+  // kernel's retry a helper thread looks that name up, which moves its node.
+  Error schedule_move(pid_t thread_id, const NodeLink& link, const std::string& parent_path);
+  // True once if the thread's retry follows a lookup that was refused because `node_id` is removed. A lookup
+  // cannot end a rename with ENOENT before the kernel finds the cycle, but this permission check can.
+  bool take_removed_parent(pid_t thread_id, NodeId node_id);
   // Call it for each FUSE_RENAME.
   void record_rename(pid_t thread_id);
   // Call it for each getattr, before anything is read from DirectoryNodes.
@@ -67,6 +74,7 @@ class RenameCycleDetector {
  private:
   // What the kernel may have found without a lookup, as the source of the rename.
   enum class LeasedSource : uint8_t { kNone, kAncestor, kEntryOfNode };
+  enum class NestingState : uint8_t { kCurrent, kOutdated, kNodeRemoved };
   // The kernel has `node_id` below `ancestor_id`.
   struct Nesting {
     NodeId node_id = 0;
@@ -77,6 +85,7 @@ class RenameCycleDetector {
   struct Correction {
     NodeLink refused_link;
     std::vector<Nesting> nestings;
+    bool is_parent_removed = false;  // That of `refused_link`.
   };
   // The kernel's repetition of a refused call or path walk, which looks up each name. A pause of the mount or
   // of a shard can make it last for any time, so its requests show its end.
@@ -84,6 +93,7 @@ class RenameCycleDetector {
     NodeLink refused_link;
     uint32_t remaining_request_count = 0;  // Zero once it has ended.
     bool has_reached_link = false;
+    bool is_parent_removed = false;
     NodeId checked_node_id = 0;   // Of the thread's last request, if that was a getattr.
     TimePoint unleased_end_time;  // Until then the kernel uses no leased name in later calls either.
   };
@@ -94,8 +104,8 @@ class RenameCycleDetector {
   Task<Status> check_nestings(const Lookup& lookup, std::vector<Nesting> nestings);
   // Returns true if leases show that no directory between the two nodes has moved.
   bool is_leased(const Nesting& nesting);
-  // Returns true if the shards show that the cycle may not exist, and false also if one does not answer.
-  Task<bool> is_outdated(Nesting nesting);
+  // Returns kOutdated if the shards show that the cycle may not exist, and kCurrent if one does not answer.
+  Task<NestingState> fetch_nesting_state(Nesting nesting);
 
   NamespaceClient& names_;
   DirectoryNodes& nodes_;

@@ -30,8 +30,10 @@ FIRST_CALLS = {
     "makedirs": lambda path: path.mkdir(exist_ok=True),
     "chmod": lambda path: path.chmod(0o755),
     "create": lambda path: open(path / "log", "w").close(),
+    "failed_open": lambda path: pytest.raises(IsADirectoryError, os.open, path, os.O_WRONLY),
+    "failed_create": lambda path: pytest.raises(FileExistsError, open, path, "x"),
+    "o_path": lambda path: os.close(os.open(path, os.O_PATH)),
 }
-KNOWN_ISSUE = mark_known_issue("getcwd and .. keep the former parent of a moved directory")
 
 
 @contextlib.contextmanager
@@ -52,7 +54,15 @@ def check_parent_after_move(root: Path, other_root: Path) -> Iterator[None]:
 @pytest.mark.parametrize(("mode", "first_call", "is_name_cached"), [
     ("noleases", "stat", True),
     ("noleases", "create", False),
-    pytest.param("noleases", "create", True, marks=KNOWN_ISSUE),
+    ("noleases", "create", True),
+    ("leases", "create", True),
+    ("noleases", "mkdir", True),
+    ("noleases", "failed_open", False),
+    ("noleases", "failed_create", False),
+    ("noleases", "o_path", False),
+    ("noleases", "o_path", True),
+    ("leases", "o_path", False),
+    ("leases", "o_path", True),
     ("noleases", "access", False),
     ("noleases", "mkdir", False),
     ("leases", "mkdir", False),
@@ -72,7 +82,7 @@ def test_parent_follows_a_move_after_any_first_call(start_cluster, mode: str, fi
         FIRST_CALLS[first_call](root / "archive/run")
 
 
-@pytest.mark.parametrize("first_call", ["stat", pytest.param("o_path", marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("first_call", ["stat", "o_path"])
 def test_parent_follows_a_second_move(start_cluster, first_call: str) -> None:
     cluster = start_cluster(storage_count=2)
     root, other_root = cluster.mount("-o", "noleases"), cluster.mount()
@@ -86,7 +96,7 @@ def test_parent_follows_a_second_move(start_cluster, first_call: str) -> None:
         (other_root / "run").rename(other_root / "archive/run")
 
 
-@KNOWN_ISSUE
+@mark_known_issue("an unknown call may not survive a failed move of the directory's node")
 def test_parent_follows_a_move_without_caller_access(start_cluster, tmp_path: Path) -> None:
     cluster = start_cluster(storage_count=2)
     other_root = cluster.mount()

@@ -13,7 +13,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from known_issues import check_outcome, mark_known_issue
 from mount_support import (
     Directories,
     expect_error,
@@ -136,27 +135,30 @@ def test_descriptor_of_a_removed_directory_is_usable_after_a_stat(roots: Directo
 
 
 @requires_root
-@mark_known_issue("without access to the caller, a call on a removed directory can give ESTALE")
+@pytest.mark.parametrize("name", DESCRIPTOR_CALLS)
 def test_uninspectable_caller_uses_the_descriptor_of_a_removed_directory(shared_cluster, directories,
-                                                                         tmp_path):
+                                                                         tmp_path, name):
+    call, expected_result = DESCRIPTOR_CALLS[name]
     with mount_without_caller_access(shared_cluster, tmp_path / "mount") as mount_point:
         path = mount_point / directories[0].name / "directory"
         path.mkdir()
-        with open_descriptor(path, os.O_RDONLY) as descriptor:
+        with contextlib.chdir("/"), open_descriptor(path, os.O_RDONLY) as descriptor:
             path.stat()
             run_program("rmdir", path)
-            check_outcome(get_result(os.fchmod, descriptor, 0o700), "ok")
+            assert get_result(call, descriptor) == expected_result
 
 
-@mark_known_issue("a rename into a descendant that another client has removed gives EINVAL instead of ENOENT")
-def test_rename_into_a_removed_descendant_gives_enoent(directories: Directories) -> None:
-    source = directories[0] / "source"
+def test_rename_into_a_removed_descendant_gives_enoent(roots: Directories) -> None:
+    source = roots[0] / "source"
     (source / "descendant").mkdir(parents=True)
-    with open_descriptor(source / "descendant", os.O_RDONLY) as descriptor:
-        (directories[1] / "source/descendant").rmdir()
-        result = get_result(lambda: os.rename(source, "name", dst_dir_fd=descriptor))
-    assert result in ("EINVAL", "ENOENT")
-    check_outcome(result, "ENOENT")
+    with contextlib.chdir(source), open_descriptor(source / "descendant", os.O_RDONLY) as descriptor:
+        assert get_result(lambda: os.rename(source, "name", dst_dir_fd=descriptor)) == "EINVAL"
+        (roots[1] / "source/descendant").rmdir()
+        for _ in range(2):
+            assert get_result(lambda: os.rename(source, "name", dst_dir_fd=descriptor)) == "ENOENT"
+            assert os.fstat(descriptor).st_nlink == 0
+        source.stat()
+        assert Path.cwd() == source
 
 
 NAME_CALLS = {

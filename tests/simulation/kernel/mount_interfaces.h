@@ -38,6 +38,7 @@ class SimulatedInspector final : public CallerInspector {
   SimulatedInspector(Kernel& kernel, bool may_inspect_calls)
       : kernel_(kernel), may_inspect_calls_(may_inspect_calls) {}
 
+  Task<bool> is_call_unknown(pid_t /*thread_id*/) override { co_return !may_inspect_calls_; }
   Task<bool> is_descriptor_call(pid_t thread_id) override { co_return get_call(thread_id).kind == kFstat; }
   Task<bool> may_return_times(pid_t thread_id) override {
     co_return !may_inspect_calls_ || get_call(thread_id).kind == kStat || get_call(thread_id).kind == kFstat;

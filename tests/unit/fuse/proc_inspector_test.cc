@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <thread>
 
 namespace ridge {
 namespace {
@@ -26,6 +27,35 @@ bool can_read_groups_without_descriptors() {
 TEST(ProcInspectorDeathTest, ReadsGroupsAtTheDescriptorLimit) {
   if (::geteuid() != 0) GTEST_SKIP() << "setgroups() needs root";
   EXPECT_EXIT(std::_Exit(can_read_groups_without_descriptors() ? 0 : 1), testing::ExitedWithCode(0), "");
+}
+
+// Without any descriptor, a second descriptor table does not help either, as with ENFILE or ENOMEM.
+bool can_read_credentials_after_a_shortage() {
+  const std::array<gid_t, 2> group_ids = {1001, 1002};
+  ThreadPool threads(1);
+  ProcInspector inspector(threads);
+  if (::setgroups(group_ids.size(), group_ids.data()) != 0) return false;
+  const auto set_limit = [](rlim_t descriptor_count) {
+    const rlimit limit{.rlim_cur = descriptor_count, .rlim_max = 64};
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  };
+  const auto begin_shortage = [&] {
+    set_limit(0);
+    return std::jthread([&] {
+      std::this_thread::sleep_for(100ms);
+      set_limit(64);
+    });
+  };
+  std::jthread shortage = begin_shortage();
+  if (!std::ranges::equal(inspector.read_supplementary_groups(::gettid()), group_ids)) return false;
+  shortage.join();
+  shortage = begin_shortage();
+  return !inspector.read_linux_capabilities(::gettid()).user_ids.empty();
+}
+
+TEST(ProcInspectorDeathTest, WaitsForDescriptors) {
+  if (::geteuid() != 0) GTEST_SKIP() << "setgroups() needs root";
+  EXPECT_EXIT(std::_Exit(can_read_credentials_after_a_shortage() ? 0 : 1), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace
