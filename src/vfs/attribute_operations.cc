@@ -23,6 +23,12 @@ bool reply_with_attributes(Request& request, const Attributes& attributes, bool 
   return request.reply(&KernelChannel::send_attributes, attributes);
 }
 
+// Ends a rename into a removed directory, and so its retry.
+Error fail_rename(const Request& request) {
+  if (!request.has_replied()) request.get_context().retries.erase(request.get_thread_id());
+  return Error{ErrorCode::kNotFound, "the directory of the rename's target was removed"};
+}
+
 // Returns true for the first getattr of the directory that the thread's retry has looked up.
 bool take_getattr_of_retry(const Request& request) {
   if (!request.is_directory_of_retry() || request.has_replied()) return false;
@@ -44,6 +50,16 @@ Task<std::optional<Attributes>> find_removed_attributes(Request& request, bool i
   }
   attributes.link_count = 0;
   co_return attributes;
+}
+
+// For a removed directory. A rename whose second path starts there has to fail in the permission check. The
+// kernel would take the ENOENT of the target's lookup for a free name, and could then find a cycle.
+Task<Status> check_rename_start(const Request& request, InodeId inode_id) {
+  if (request.has_replied()) co_return {};
+  const std::optional<PathCall> call =
+      co_await request.get_inspector().inspect_path_call(request.get_thread_id());
+  if (!call || call->kind != PathCallKind::kRename || call->new_path.start_id != inode_id) co_return {};
+  co_return fail_rename(request);
 }
 
 // For a request on a directory. True if its reply needs no current times and counts.
@@ -92,6 +108,7 @@ Task<Result<Attributes>> fetch_saved_attributes(Request& request, InodeId inode_
     if (!status) result = Error{ErrorCode::kStaleHandle, status.error().message};
   }
   if (result.has_error_code(ErrorCode::kStaleHandle)) {
+    RIDGE_CO_TRY(co_await check_rename_start(request, inode_id));
     if (const std::optional<Attributes> directory =
             co_await find_removed_attributes(request, is_getattr_of_retry))
       co_return *directory;
@@ -182,10 +199,8 @@ Task<Status> handle_getattr(Request& request, InodeId inode_id, bool is_inode_lo
   co_await context.rename_cycles.prepare_getattr(thread_id, request.get_node_id());
   // A retry that has failed earlier leaves its mark to the thread's next call.
   if (context.rename_cycles.take_removed_parent(thread_id, request.get_node_id()) && request.is_retry() &&
-      co_await context.inspector.may_rename(thread_id)) {
-    context.retries.erase(thread_id);
-    co_return Error{ErrorCode::kNotFound, "the directory of the rename's target was removed"};
-  }
+      co_await context.inspector.may_rename(thread_id))
+    co_return fail_rename(request);
   RIDGE_CO_ASSIGN(const std::optional<Attributes> walked, co_await find_walked_attributes(request, inode_id));
   if (walked && walked->type == FileType::kDirectory) {
     if (!context.rename_cycles.is_counting_requests(thread_id)) context.walks.enable_inline_steps(thread_id);

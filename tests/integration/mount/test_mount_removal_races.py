@@ -149,6 +149,18 @@ def test_uninspectable_caller_uses_the_descriptor_of_a_removed_directory(shared_
 
 
 def test_rename_into_a_removed_descendant_gives_enoent(roots: Directories) -> None:
+    check_rename_into_removed_descendant(roots)
+
+
+@requires_root
+@pytest.mark.parametrize("mode", ["noleases", "leases"])
+def test_uninspectable_rename_into_a_removed_descendant_gives_enoent(shared_cluster, directories, tmp_path,
+                                                                     mode):
+    with mount_without_caller_access(shared_cluster, tmp_path / "mount", "-o", mode) as mount_point:
+        check_rename_into_removed_descendant((mount_point / directories[0].name, directories[1]))
+
+
+def check_rename_into_removed_descendant(roots: Directories) -> None:
     source = roots[0] / "source"
     (source / "descendant").mkdir(parents=True)
     with contextlib.chdir(source), open_descriptor(source / "descendant", os.O_RDONLY) as descriptor:
