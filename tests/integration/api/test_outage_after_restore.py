@@ -22,6 +22,8 @@ def test_listing_has_the_restored_sizes_of_open_files(start_cluster, tmp_path, h
     connect_file_system(cluster).pipe(dict.fromkeys(paths, b"a" * 100))
     cluster.wait_for_resync()
     cluster.run("backup", "create", tmp_path / "backup")
+    # The blobs of the backup are deleted a few seconds after the new contents are protected.
+    cluster.run("resync", "pause")
     connect_file_system(cluster).pipe(dict.fromkeys(paths, b"b" * 300))
     config_path = tmp_path / "client.toml"
     config_path.write_text(cluster.config_path.read_text() + f"request_timeout = '{REQUEST_TIMEOUT_S}s'\n")
