@@ -2,11 +2,11 @@
 
 from ridgefs._binding import VERSION
 from ridgefs.connection import ConnectError
-from ridgefs.errors import ReadError, propagate_errors_through_block_cache
+from ridgefs.errors import ReadError, propagate_errors_through_wrappers
 from ridgefs.file import RawFile
 from ridgefs.file_system import RidgeFileSystem
 
-propagate_errors_through_block_cache()
+propagate_errors_through_wrappers()
 
 __version__ = VERSION
 __all__ = ["ConnectError", "RawFile", "ReadError", "RidgeFileSystem"]

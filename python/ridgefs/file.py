@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import errno
+import functools
 import io
 import os
 import sys
@@ -11,6 +12,7 @@ import threading
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, SupportsIndex, TypeVar
 
+from fsspec.caching import MMapCache
 from fsspec.spec import AbstractBufferedFile
 
 from ridgefs import _binding
@@ -423,6 +425,19 @@ class CompressedWriter(io.BufferedIOBase):
             pass
 
 
+def _fetch_mapped_range(cache: Any, start: int, end: int) -> bytes:
+    """Replaces MMapCache._fetch, which records a block before it has the bytes, also one beyond the size."""
+    end = min(end, cache.size)
+    if start >= end:
+        return b""
+    for index in range(start // cache.blocksize, (end - 1) // cache.blocksize + 1):
+        if index not in cache.blocks:
+            block_start, block_end = index * cache.blocksize, min((index + 1) * cache.blocksize, cache.size)
+            cache.cache[block_start:block_end] = cache.fetcher(block_start, block_end)
+            cache.blocks.add(index)
+    return bytes(cache.cache[start:end])
+
+
 class CachingReader(AbstractBufferedFile):  # type: ignore[misc]
     """Reads through one of fsspec's block caches, for a caller that names a `cache_type`."""
 
@@ -430,6 +445,17 @@ class CachingReader(AbstractBufferedFile):  # type: ignore[misc]
         self._raw = raw
         super().__init__(raw.fs, raw.path, block_size=block_size or "default", cache_type=cache_type,
                          cache_options=cache_options, size=raw.size)
+
+    @property
+    def cache(self) -> Any:
+        return self._cache
+
+    @cache.setter
+    def cache(self, cache: Any) -> None:
+        """fsspec's blockcache assigns its cache after the open."""
+        if isinstance(cache, MMapCache):
+            cache._fetch = functools.partial(_fetch_mapped_range, cache)
+        self._cache = cache
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         with convert_read_errors():

@@ -1,24 +1,77 @@
 """Failed reads below the wrappers of fsspec."""
 
 import io
+import tarfile
 import zipfile
 
 import pytest
 
-from api_environment import fsspec
-from known_issues import mark_known_issue
+from api_environment import fsspec, ridgefs
+from harness import wait_until
+
+# It exceeds the buffers of the archive modules.
+CONTENTS = b"contents" * 20_000
 
 
-@mark_known_issue("the `cat` of fsspec's zip wrapper drops every error")
-def test_failed_read_in_an_archive_is_not_absence(start_cluster):
-    cluster = start_cluster(storage_count=1, has_trash=True)
+def make_zip_archive():
     archive = io.BytesIO()
     with zipfile.ZipFile(archive, "w") as file:
         for name in ("a", "b"):
-            file.writestr(name, b"contents")
-    cluster.write_file("/a.zip", archive.getvalue())
-    options = {"config": str(cluster.config_path), "unavailable_timeout_s": 0.1, "cache_bytes": 0}
-    chunks = fsspec.get_mapper("zip://::ridge:///a.zip", ridge=options)
+            file.writestr(name, CONTENTS)
+    return archive.getvalue()
+
+
+def make_tar_archive():
+    archive = io.BytesIO()
+    with tarfile.open(fileobj=archive, mode="w") as file:
+        for name in ("a", "b"):
+            member = tarfile.TarInfo(name)
+            member.size = len(CONTENTS)
+            file.addfile(member, io.BytesIO(CONTENTS))
+    return archive.getvalue()
+
+
+def make_options(cluster):
+    return {"config": str(cluster.config_path), "unavailable_timeout_s": 0.1, "cache_bytes": 0}
+
+
+@pytest.mark.parametrize("protocol, make_archive", [("zip", make_zip_archive), ("tar", make_tar_archive)])
+def test_failed_read_in_an_archive_is_not_absence(start_cluster, protocol, make_archive):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    cluster.write_file("/archive", make_archive())
+    chunks = fsspec.get_mapper(f"{protocol}://::ridge:///archive", ridge=make_options(cluster))
+    assert chunks.getitems(["absent", "missing"], on_error="omit") == {}
     cluster.run_local("kill", "storage-0")
-    with pytest.raises(Exception, match="a.zip"):
-        chunks.getitems(["a", "b"], on_error="omit")
+    for on_error in ("omit", "return", "raise"):
+        with pytest.raises(ridgefs.ReadError, match="archive"):
+            chunks.getitems(["a", "b"], on_error=on_error)
+    with pytest.raises(ridgefs.ReadError, match="archive"):
+        chunks["a"]
+
+
+def test_errors_of_other_file_systems_follow_on_error(tmp_path):
+    (tmp_path / "a.zip").write_bytes(make_zip_archive())
+    archive = fsspec.filesystem("zip", fo=str(tmp_path / "a.zip"))
+    assert archive.cat(["a", "b"], on_error="omit") == {"a": CONTENTS, "b": CONTENTS}
+    archive.fo.close()
+    assert archive.cat(["a", "b"], on_error="omit") == {}
+
+
+def test_block_cache_records_only_the_blocks_that_it_has(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    cluster.write_file("/file", CONTENTS)
+
+    def read_range(offset, size):
+        cache = fsspec.filesystem("blockcache", target_protocol="ridge", target_options=make_options(cluster),
+                                  cache_storage=str(tmp_path), skip_instance_cache=True)
+        with cache.open("/file", block_size=4096) as file:
+            file.seek(offset)
+            return file.read(size)
+
+    cluster.run_local("kill", "storage-0")
+    with pytest.raises(ridgefs.ReadError):
+        read_range(0, 8192)
+    cluster.run_local("start", "storage-0")
+    wait_until(lambda: cluster.run("cat", "ridge:/file", exit_code=None).returncode == 0, "the server is up")
+    assert read_range(len(CONTENTS) - 8, 2 * len(CONTENTS)) == b"contents"
+    assert read_range(0, -1) == CONTENTS
