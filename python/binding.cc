@@ -34,9 +34,14 @@ template <typename Function>
 auto call_interruptibly(Function function) {
   std::packaged_task<decltype(function())()> task(std::move(function));
   auto result = task.get_future();
+  const pid_t process_id = ::getpid();
   std::thread(std::move(task)).detach();
-  while (call_without_gil([&] { return result.wait_for(kSignalCheckInterval); }) != std::future_status::ready)
+  while (call_without_gil([&] { return result.wait_for(kSignalCheckInterval); }) !=
+         std::future_status::ready) {
     check_status(PyErr_CheckSignals());
+    if (::getpid() != process_id)
+      throw ridgefs::Error(ENOTCONN, "the call was started before fork(); repeat it in this process");
+  }
   return result.get();
 }
 

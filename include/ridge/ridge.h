@@ -11,7 +11,7 @@
 // them does not affect the parent.
 //
 // Paths start at the root of the store, and may have the prefix "ridge:". A client acts as the process's user
-// and groups, and applies its umask, as they were when it connected.
+// and groups, as they were when it connected. Each call applies the umask that its thread has at that time.
 #pragma once
 
 #include <stddef.h>

@@ -69,6 +69,10 @@ int report_stopped_library() noexcept {
   return report_failure(ENOTCONN, "the library has stopped, because OPENSSL_cleanup() was called");
 }
 
+int report_inherited_client() noexcept {
+  return report_failure(ENOTCONN, "the client was created before fork(); connect again in this process");
+}
+
 std::string parse_path(std::string_view path) {
   constexpr std::string_view kPrefix = "ridge:";
   return std::string(path.substr(path.starts_with(kPrefix) ? kPrefix.size() : 0));

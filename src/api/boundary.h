@@ -24,6 +24,7 @@ inline int report_failure(const Error& error) {
 inline int report_status(const Status& status) { return status ? 0 : report_failure(status.error()); }
 int report_null_argument(std::string_view name);
 int report_stopped_library() noexcept;
+int report_inherited_client() noexcept;
 
 // Returns `function()`, with exceptions converted to failures.
 template <typename Function>
@@ -41,9 +42,7 @@ auto catch_exceptions(Function function) noexcept -> decltype(function()) {
 template <typename Object, typename Function>
 auto call_with_object(Object* object, Function function) noexcept -> decltype(function()) {
   if (object == nullptr) return report_failure(EBADF, "the client, file or queue is NULL or closed");
-  if (object->thread->is_inherited()) {
-    return report_failure(ENOTCONN, "the client was created before fork(); connect again in this process");
-  }
+  if (object->thread->is_inherited()) return report_inherited_client();
   if (ClientThread::have_all_stopped()) return report_stopped_library();
   return catch_exceptions(std::move(function));
 }

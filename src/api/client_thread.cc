@@ -124,13 +124,21 @@ Status ClientThread::run_cancellable_task(absl::FunctionRef<Task<Status>()> func
   const auto make_task = [&] { return run_until_ended(function(), ended); };
   std::future<Status> status = start_task(make_task);
   while (status.wait_for(kCancellationPollInterval) == std::future_status::timeout) {
-    if (!should_cancel()) continue;
+    const bool is_cancelled = should_cancel();
+    if (is_inherited()) return Error{ErrorCode::kInterrupted, "the process was forked during the call"};
+    if (!is_cancelled) continue;
     post([ended] {
       if (*ended) (*ended)->set();
     });
     break;
   }
   return status.get();
+}
+
+Credentials ClientThread::make_credentials(uint32_t umask) const {
+  Credentials credentials = credentials_;
+  credentials.umask = umask;
+  return credentials;
 }
 
 Task<Status> ClientThread::open_client(ClientOptions options) {

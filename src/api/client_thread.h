@@ -25,7 +25,8 @@ class ClientThread {
     return start_task(function).get();
   }
   // Like run_task(), but polls `should_cancel` on the calling thread. Once that returns true, it destroys an
-  // unfinished task and returns kInterrupted.
+  // unfinished task and returns kInterrupted. In a child that was forked during the call, it returns
+  // kInterrupted and leaves the task untouched.
   Status run_cancellable_task(absl::FunctionRef<Task<Status>()> function,
                               absl::FunctionRef<bool()> should_cancel);
   // Calls `function` on the loop thread, in the order of posting.
@@ -40,6 +41,8 @@ class ClientThread {
   static bool have_all_stopped();
   bool is_running() const { return !is_inherited() && !have_all_stopped(); }
   const Credentials& get_credentials() const { return credentials_; }
+  // For a call that creates files or directories with `umask`.
+  Credentials make_credentials(uint32_t umask) const;
   uint64_t get_write_buffer_bytes() const { return write_buffer_bytes_; }
   // For the loop thread only.
   Client& get_client() { return *client_; }

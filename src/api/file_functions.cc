@@ -10,6 +10,7 @@
 #include "api/open_file_source.h"
 #include "client/link_resolver.h"
 #include "client/namespace/path_resolution.h"
+#include "client/process_identity.h"
 
 using namespace ridge;
 
@@ -17,6 +18,7 @@ struct ridge_file {
   const std::shared_ptr<ClientThread> thread;
   const int flags = 0;  // Of open(2).
   const std::string path;
+  const uint32_t umask = 0;             // At the open, if `flags` has O_CREAT.
   std::optional<OpenFile> handle;       // For the loop thread only.
   Link destination;                     // Of an unnamed file: `path` as it was resolved at the open.
   std::atomic<bool> is_copied = false;  // True if ridge_put_unnamed() has left the file without a name.
@@ -39,7 +41,7 @@ Task<Result<OpenFile>> open_unnamed_file(ridge_file& file, uint32_t mode) {
   const Result<Link> link = co_await client.resolve_link(thread.get_credentials(), file.path);
   if (!link) co_return add_context(link.error(), file.path);
   file.destination = *link;
-  co_return co_await client.create_unnamed_file(thread.get_credentials(), *link, {.mode = mode});
+  co_return co_await client.create_unnamed_file(thread.make_credentials(file.umask), *link, {.mode = mode});
 }
 
 Task<Status> store_handle(ridge_file& file, Task<Result<OpenFile>> open) {
@@ -55,9 +57,14 @@ int create_file(
   return call_with_object(client, [&] {
     if (path == nullptr || file == nullptr) return report_null_argument("path or file");
     *file = nullptr;
-    auto new_file = std::make_unique<ridge_file>(client->thread, flags, parse_path(path));
+    auto new_file = std::make_unique<ridge_file>(client->thread, flags, parse_path(path),
+                                                 (flags & O_CREAT) != 0 ? get_process_umask() : 0);
     const Status status = client->thread->run_cancellable_task(
         [&] { return store_handle(*new_file, open(*new_file)); }, should_cancel);
+    if (client->thread->is_inherited()) {
+      std::ignore = new_file.release();  // The parent's loop thread may have been changing it.
+      return report_inherited_client();
+    }
     if (status) *file = new_file.release();
     return report_status(status);
   });
@@ -99,7 +106,7 @@ Task<Result<Attributes>> put_copy(ridge_file& file) {
   OpenFile& handle = *file.handle;
   RIDGE_CO_ASSIGN(const FileSource source, co_await make_file_source(handle));
   Client& client = file.thread->get_client();
-  const Credentials& credentials = file.thread->get_credentials();
+  const Credentials credentials = file.thread->make_credentials(file.umask);
   const PutOptions options{.mode = handle.get_cached_attributes().mode};
   const Result<Attributes> stored = co_await client.put_file(credentials, file.destination, source, options);
   if (!stored.has_error_code(ErrorCode::kSymlinkLoop)) co_return stored;
@@ -144,14 +151,14 @@ int ridge_open_cancellable(ridge_client* client, const char* path, int flags, ui
   }
   const auto open = [&](const ridge_file& new_file) {
     ClientThread& thread = *client->thread;
-    return thread.get_client().open_file(thread.get_credentials(), new_file.path, flags, mode);
+    return thread.get_client().open_file(thread.make_credentials(new_file.umask), new_file.path, flags, mode);
   };
   return create_file(client, path, flags, file, open,
                      [&] { return should_cancel != nullptr && should_cancel(context) != 0; });
 }
 
 int ridge_open_unnamed(ridge_client* client, const char* path, uint32_t mode, ridge_file** file) {
-  return create_file(client, path, O_RDWR, file,
+  return create_file(client, path, O_RDWR | O_CREAT, file,
                      [&](ridge_file& new_file) { return open_unnamed_file(new_file, mode); });
 }
 

@@ -10,6 +10,7 @@
 #include "client/namespace/directory_times.h"
 #include "client/namespace/path_resolution.h"
 #include "client/namespace/tree_jobs.h"
+#include "client/process_identity.h"
 #include "runtime/real/read_at_offset.h"
 #include "runtime/real/unique_descriptor.h"
 
@@ -103,17 +104,16 @@ Status validate_request(const ridge_request& request) {
   return {};
 }
 
-Task<Status> create_parents(ClientThread& thread, const std::string& path) {
-  RIDGE_CO_TRY(co_await make_directories(thread.get_client().get_namespace(), thread.get_credentials(),
+Task<Status> create_parents(ClientThread& thread, uint32_t umask, const std::string& path) {
+  RIDGE_CO_TRY(co_await make_directories(thread.get_client().get_namespace(), thread.make_credentials(umask),
                                          "/" + path.substr(0, path.rfind('/') + 1), 0777));
   co_return {};
 }
 
 // Runs `operation`, as run_on_assumed_link() describes it, on the last component of `path`.
 template <typename T, typename Operation>
-Task<Result<T>> run_on_link(ClientThread& thread, const std::string& path, Operation operation) {
-  Client& client = thread.get_client();
-  const Credentials& credentials = thread.get_credentials();
+Task<Result<T>> run_on_link(Client& client, const Credentials& credentials, const std::string& path,
+                            Operation operation) {
   if (auto result = co_await run_on_assumed_link<T>(client.get_namespace(), credentials, path, operation))
     co_return std::move(*result);
   RIDGE_CO_ASSIGN(Link link, co_await client.resolve_link(credentials, path));
@@ -130,8 +130,17 @@ Task<Status> require_directory(ClientThread& thread, const Link& link) {
 
 }  // namespace
 
-PathRequest::PathRequest(const ridge_request& request) noexcept
-    : ridge_result{.error_message = "", .user_data = request.user_data}, request_(request) {
+uint32_t get_umask_for_requests(std::span<const ridge_request> requests) {
+  const auto may_create = [](const ridge_request& request) {
+    return request.operation == RIDGE_PUT || request.operation == RIDGE_UPLOAD ||
+           request.operation == RIDGE_COPY || request.operation == RIDGE_MAKE_DIRECTORY ||
+           (request.flags & RIDGE_CREATE_PARENTS) != 0;
+  };
+  return std::ranges::any_of(requests, may_create) ? get_process_umask() : 0;
+}
+
+PathRequest::PathRequest(const ridge_request& request, uint32_t umask) noexcept
+    : ridge_result{.error_message = "", .user_data = request.user_data}, request_(request), umask_(umask) {
   try {
     status_ = import_arguments(request);
   } catch (const std::bad_alloc&) {
@@ -199,10 +208,11 @@ Task<Status> PathRequest::put_file(ClientThread& thread, const std::string& path
       .create_mode = has_flag(RIDGE_EXCLUSIVE) ? CreateMode::kExclusive : CreateMode::kOpenExisting,
       .mode = request_.mode == 0 ? 0666 : request_.mode};
   Client& client = thread.get_client();
-  Result<Attributes> stored = co_await client.put_file(thread.get_credentials(), path, contents, options);
+  Result<Attributes> stored =
+      co_await client.put_file(thread.make_credentials(umask_), path, contents, options);
   if (stored.has_error_code(ErrorCode::kNotFound) && has_flag(RIDGE_CREATE_PARENTS)) {
-    RIDGE_CO_TRY(co_await create_parents(thread, path));
-    stored = co_await client.put_file(thread.get_credentials(), path, contents, options);
+    RIDGE_CO_TRY(co_await create_parents(thread, umask_, path));
+    stored = co_await client.put_file(thread.make_credentials(umask_), path, contents, options);
   }
   RIDGE_CO_TRY(stored);
   attributes = export_attributes(*stored);
@@ -290,7 +300,7 @@ Task<Status> PathRequest::list_directory(ClientThread& thread) {
 
 Task<Status> PathRequest::make_directory(ClientThread& thread) {
   Client& client = thread.get_client();
-  const Credentials& credentials = thread.get_credentials();
+  const Credentials credentials = thread.make_credentials(umask_);
   const uint32_t mode = request_.mode == 0 ? 0777 : request_.mode;
   if (has_flag(RIDGE_CREATE_PARENTS)) {
     RIDGE_CO_ASSIGN(Attributes created,
@@ -302,7 +312,8 @@ Task<Status> PathRequest::make_directory(ClientThread& thread) {
   const auto create = [&](const Credentials& user, Link link) {
     return client.get_namespace().make_directory(user, link.directory_id, std::move(link.name), mode);
   };
-  RIDGE_CO_ASSIGN(const InodeReply reply, co_await run_on_link<InodeReply>(thread, path_, create));
+  RIDGE_CO_ASSIGN(const InodeReply reply,
+                  co_await run_on_link<InodeReply>(client, credentials, path_, create));
   attributes = export_attributes(reply.attributes);
   co_return {};
 }
@@ -312,10 +323,11 @@ Task<Status> PathRequest::remove_entry(ClientThread& thread) {
   const Credentials& credentials = thread.get_credentials();
   const bool is_directory = request_.operation == RIDGE_REMOVE_DIRECTORY;
   if (is_directory || (!path_.ends_with('/') && !has_flag(RIDGE_RECURSIVE))) {
-    co_return co_await run_on_link<void>(thread, path_, [&](const Credentials& user, const Link& link) {
-      return is_directory ? names.remove_directory(user, link.directory_id, link.name)
-                          : names.unlink(user, link.directory_id, link.name);
-    });
+    co_return co_await run_on_link<void>(
+        thread.get_client(), credentials, path_, [&](const Credentials& user, const Link& link) {
+          return is_directory ? names.remove_directory(user, link.directory_id, link.name)
+                              : names.unlink(user, link.directory_id, link.name);
+        });
   }
   RIDGE_CO_ASSIGN(const Link link, co_await thread.get_client().resolve_link(credentials, path_));
   if (path_.ends_with('/')) RIDGE_CO_TRY(co_await require_directory(thread, link));
@@ -357,7 +369,7 @@ Task<Status> PathRequest::rename_entry(ClientThread& thread) {
     RIDGE_CO_TRY(co_await require_directory(thread, source));
   Result<Link> destination = co_await client.resolve_link(credentials, new_path_);
   if (destination.has_error_code(ErrorCode::kNotFound) && has_flag(RIDGE_CREATE_PARENTS)) {
-    RIDGE_CO_TRY(co_await create_parents(thread, new_path_));
+    RIDGE_CO_TRY(co_await create_parents(thread, umask_, new_path_));
     destination = co_await client.resolve_link(credentials, new_path_);
   }
   RIDGE_CO_TRY(destination);

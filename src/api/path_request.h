@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -9,12 +10,15 @@
 
 namespace ridge {
 
+// Returns the calling thread's umask, or zero if none of `requests` can create a file or a directory.
+uint32_t get_umask_for_requests(std::span<const ridge_request> requests);
+
 // A ridge_request that owns its arguments, and then its result. The caller receives its base.
 class PathRequest : public ridge_result {
  public:
   // Runs on the caller's thread, and takes over the duty to call `request.release_data`. An invalid request
   // fails when it is executed.
-  explicit PathRequest(const ridge_request& request) noexcept;
+  PathRequest(const ridge_request& request, uint32_t umask) noexcept;
   PathRequest(const PathRequest&) = delete;
 
   // Runs on the loop thread, and fills the ridge_result.
@@ -42,6 +46,7 @@ class PathRequest : public ridge_result {
   bool has_flag(uint32_t flag) const { return (request_.flags & flag) != 0; }
 
   ridge_request request_;  // Its pointers are not used.
+  uint32_t umask_;
   std::string path_;
   std::string new_path_;
   ByteChain input_;

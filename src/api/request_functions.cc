@@ -82,7 +82,7 @@ int ridge_execute(ridge_client* client, const ridge_request* request, ridge_resu
   if (request == nullptr) return report_null_argument("request");
   std::unique_ptr<PathRequest> owned_request;
   const int status = call_with_object(client, [&] {
-    owned_request = std::make_unique<PathRequest>(*request);
+    owned_request = std::make_unique<PathRequest>(*request, get_umask_for_requests({request, 1}));
     (void)client->thread->run_task([&] { return execute_request(*client->thread, *owned_request); });
     if (owned_request->error_number == 0) return 0;
     return report_failure(owned_request->error_number, owned_request->error_message);
@@ -129,11 +129,12 @@ int ridge_submit(ridge_queue* queue, const ridge_request* requests, size_t reque
   if (requests == nullptr && request_count > 0) return report_null_argument("requests");
   std::span<const ridge_request> remaining(requests, request_count);
   const int status = call_with_object(queue, [&] {
+    const uint32_t umask = get_umask_for_requests(remaining);
     while (!remaining.empty()) {
       ridge_queue::RequestGroup group;
       uint64_t charged_bytes = 0;
       while (!remaining.empty() && charged_bytes < ridge_queue::kGroupBytes) {
-        auto request = std::make_unique<PathRequest>(remaining.front());
+        auto request = std::make_unique<PathRequest>(remaining.front(), umask);
         remaining = remaining.subspan(1);
         charged_bytes += ridge_queue::get_charged_bytes(*request);
         group.push_back(std::move(request));

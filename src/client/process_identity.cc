@@ -1,25 +1,29 @@
 #include "client/process_identity.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
-#include <string>
+#include <array>
+#include <charconv>
+#include <string_view>
+#include <tuple>
 
 namespace ridge {
-namespace {
 
-// Unlike umask(2) it never changes the umask, so it is safe while other threads create files.
 uint32_t get_process_umask() {
-  std::ifstream status_file("/proc/self/status");
-  for (std::string word; status_file >> word;) {
-    if (uint32_t mask = 0; word == "Umask:" && status_file >> std::oct >> mask) return mask;
+  constexpr std::string_view kLabel = "\nUmask:\t";  // Of the second line.
+  std::array<char, 256> buffer{};
+  if (const int descriptor = ::open("/proc/thread-self/status", O_RDONLY | O_CLOEXEC); descriptor >= 0) {
+    std::ignore = ::read(descriptor, buffer.data(), buffer.size() - 1);
+    ::close(descriptor);
   }
-  // Without /proc, the only safe assumption is the most private one.
-  return 077;
+  const std::string_view status(buffer.data());
+  uint32_t mask = 077;  // Without /proc, the only safe assumption is the most private one.
+  if (const size_t offset = status.find(kLabel); offset != std::string_view::npos)
+    std::from_chars(status.data() + offset + kLabel.size(), status.data() + status.size(), mask, 8);
+  return mask;
 }
-
-}  // namespace
 
 Credentials get_process_credentials() {
   std::vector<uint32_t> group_ids(std::max(::getgroups(0, nullptr), 0));

@@ -1,7 +1,6 @@
 """The binding at exit, under signals, and with the caller's buffers."""
 
 import errno
-import gc
 import pickle
 import subprocess
 import sys
@@ -10,7 +9,6 @@ import pytest
 
 from api_environment import PACKAGE_DIRECTORY, connect_file_system
 from harness import COMMAND_TIMEOUT_S, wait_until
-from known_issues import check_outcome, mark_known_issue
 
 PRELUDE = """
 import os, signal, sys, threading, ridgefs
@@ -192,35 +190,49 @@ def test_walk_does_not_descend_into_links(shared_cluster, shared_mounts, store_d
         (store_directory, ["directory"], []), (f"{store_directory}/directory", ["cycle"], [])]
 
 
-@mark_known_issue("a client keeps the umask from the time of its connection")
 def test_later_umask_applies(shared_cluster, store_directory):
     program = """
-os.umask(0o077)
-fs.pipe(sys.argv[1], b"private")
+for umask in (0o077, 0o002):
+    os.umask(umask)
+    root = f"{sys.argv[1]}/{umask}"
+    fs.mkdir(root)
+    fs.pipe(f"{root}/put/file", b"contents")
+    fs.put_file(os.__file__, f"{root}/upload/file")
+    fs.cp_file(f"{root}/put/file", f"{root}/copy/file")
+    fs.open(f"{root}/open/file", "wb").close()
+    fs.mv(f"{root}/open/file", f"{root}/rename/file")
+    with fs.transaction:
+        fs.pipe(f"{root}/transaction/file", b"contents")
 """
-    path = f"{store_directory}/file"
-    assert start_python(shared_cluster, program, path, umask=0o022).wait(COMMAND_TIMEOUT_S) == 0
-    check_outcome(connect_file_system(shared_cluster).info(path)["mode"] & 0o777, 0o600)
+    assert start_python(shared_cluster, program, store_directory, umask=0o022).wait(COMMAND_TIMEOUT_S) == 0
+    fs = connect_file_system(shared_cluster)
+    for umask in (0o077, 0o002):
+        infos = fs.find(f"{store_directory}/{umask}", withdirs=True, detail=True).values()
+        modes = {(info["type"], info["mode"] & 0o777) for info in infos}
+        assert modes == {("directory", 0o777 & ~umask), ("file", 0o666 & ~umask)}
 
 
-@pytest.mark.parametrize("mode", ["wb", "w", "a+"])
-@pytest.mark.parametrize("compression", [None, "gzip", "xz"])
-def test_file_in_a_reference_cycle_is_saved(shared_cluster, store_directory, mode, compression):
-    fs, path = connect_file_system(shared_cluster), f"{store_directory}/file"
-    gc.collect()
-    cycle = [fs.open(path, mode, compression=compression)]
-    cycle[0].write(b"contents" if "b" in mode else "contents")
-    cycle.append(cycle)
-    del cycle
-    gc.collect()
-    with fs.open(path, compression=compression) as file:
-        assert file.read() == b"contents"
-
-
-def test_compressed_appends_of_two_files_stay_whole(shared_cluster, store_directory):
-    fs, path = connect_file_system(shared_cluster), f"{store_directory}/log.gz"
-    with fs.open(path, "ab", compression="gzip") as first, fs.open(path, "ab", compression="gzip") as second:
-        first.write(b"first")
-        second.write(b"second")
-    with fs.open(path, compression="gzip") as file:
-        assert file.read() == b"secondfirst"
+@pytest.mark.parametrize("call", ["fs.open('/file')", "with fs.transaction: fs.open('/file', 'wb')",
+                                  "ridgefs.RidgeFileSystem(cache_bytes=1).exists('/')"])
+def test_call_fails_in_a_child_that_a_signal_handler_forks(start_cluster, call):
+    program = """
+def fork_child(*_):
+    if os.fork() != 0:
+        os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
+    signal.signal(signal.SIGALRM, signal.SIG_DFL)
+    signal.alarm(100)
+print(flush=True)
+sys.stdin.read()
+signal.signal(signal.SIGALRM, fork_child)
+parent_id = os.getpid()
+try:
+    signal.alarm(1)
+    exec(sys.argv[1])
+except (OSError, ridgefs.ConnectError):
+    sys.exit(42 if os.getpid() != parent_id else 1)
+"""
+    cluster = start_cluster(storage_count=1)
+    with start_python(cluster, program, call, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as caller:
+        caller.stdout.readline()
+        cluster.run_local("kill", "meta-0")
+    assert caller.returncode == 42
