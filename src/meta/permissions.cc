@@ -59,7 +59,12 @@ Result<std::optional<Acl>> decode_new_acl(const std::optional<std::string>& valu
   if (!value) return std::nullopt;
   if (inode.type == FileType::kSymlink) return Error{ErrorCode::kUnsupported, "a symbolic link has no ACL"};
   RIDGE_ASSIGN(std::optional<Acl> acl, decode_acl_xattr(*value));
-  if (!acl || acl->entries.size() <= kMaxNamedAclEntryCount + 1) return acl;
+  if (!acl) return acl;
+  // Linux shows this id for a user or a group that the reader's user namespace does not map.
+  constexpr uint32_t kUnmappedId = UINT32_MAX;
+  if (std::ranges::count(acl->entries, kUnmappedId, &AclEntry::id) > 0)
+    return make_error(ErrorCode::kInvalidArgument, "an ACL entry has the unmapped id {}", kUnmappedId);
+  if (acl->entries.size() <= kMaxNamedAclEntryCount + 1) return acl;
   return make_error(ErrorCode::kNoSpace, "an ACL names {} users and groups; the limit is {}",
                     acl->entries.size() - 1, kMaxNamedAclEntryCount);
 }

@@ -56,7 +56,7 @@ Status validate_entries(std::span<const XattrEntry> entries) {
     const uint32_t tag = entry.tag;
     const bool is_named = (tag & kNamedTags) != 0;
     if (!std::has_single_bit(tag) || tag > ACL_OTHER || seen_tags >= (is_named ? 2 * tag : tag) ||
-        entry.access > S_IRWXO || (is_named && entry.id == kUndefinedId)) {
+        entry.access > S_IRWXO) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the ACL entry with tag {:#x}, permissions {:o} and id {} is invalid or out of order",
                         tag, uint32_t{entry.access}, uint32_t{entry.id});

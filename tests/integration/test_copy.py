@@ -9,8 +9,9 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from acl_support import set_acl
 from file_trees import CHUNK_SIZE, MIB, UNUSUAL_NAMES, describe_tree, make_bytes, read_files, write_files
-from harness import Cluster, parse_json_lines
+from harness import COMMAND_TIMEOUT_S, Cluster, make_command, parse_json_lines, wait_until
 
 
 def make_mixed_tree(root: Path) -> None:
@@ -225,3 +226,55 @@ def test_copy_grants_no_more_than_the_acl(
     shared_cluster.run("cp", "-r", source, destination)
     rows = shared_cluster.run_json("stat", destination, f"{destination}/file")
     assert [int(row["mode"], 8) for row in rows] == [expected_mode] * 2
+
+
+@pytest.mark.parametrize("is_through_mount", [False, True])
+def test_copy_skips_its_destination_in_a_mount_below_the_source(start_cluster, tmp_path, is_through_mount):
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    cluster.write_file("/file", b"contents")
+    mount_point = tmp_path / "mount"
+    mount_point.mkdir()
+    cluster.run("mount", mount_point)
+    nested_path = mount_point / "copy/mount/copy"
+    try:
+        destination = mount_point / "copy" if is_through_mount else "ridge:/copy"
+        copy = cluster.spawn("cp", "-r", tmp_path, destination, stderr=subprocess.PIPE)
+        wait_until(lambda: copy.poll() is not None or nested_path.exists(), "the copy ends or recurses")
+        copy.kill()
+        assert not nested_path.exists()
+        assert b"into itself" in copy.communicate()[1] and copy.returncode == 3
+        assert cluster.read_file("/copy/mount/file") == b"contents"
+    finally:
+        subprocess.run(["fusermount3", "-uz", mount_point], check=True)
+
+
+@pytest.mark.parametrize("data_offsets", [(), (0,), (MIB + 1, 4 * MIB - 4)])
+def test_copy_keeps_the_holes_of_a_small_file(shared_cluster, shared_mounts, store_directory, tmp_path,
+                                              data_offsets):
+    with open(tmp_path / "file", "wb") as file:
+        file.truncate(4 * MIB)
+        for offset in data_offsets:
+            os.pwrite(file.fileno(), b"data", offset)
+    contents = (tmp_path / "file").read_bytes()
+    root = f"ridge:{store_directory}"
+    shared_cluster.write_file(f"{store_directory}/existing", b"earlier contents")
+    shared_cluster.run("cp", tmp_path / "file", root)
+    shared_cluster.run("cp", f"{root}/file", f"{root}/existing")
+    shared_cluster.run("cp", f"{root}/existing", tmp_path / "copy")
+    directory = shared_mounts[0] / store_directory[1:]
+    for path in (directory / "file", directory / "existing", tmp_path / "copy"):
+        assert path.stat().st_blocks * 512 < MIB and path.read_bytes() == contents
+    assert shared_cluster.run("cp", f"{root}/file", "-").stdout == contents
+
+
+def test_copy_of_a_file_whose_acl_has_an_unmapped_user(shared_cluster, shared_mounts, store_directory,
+                                                       tmp_path):
+    (tmp_path / "file").touch()
+    set_acl(tmp_path / "file", "u::6,u:1001:0,g::4,m::4,o::4")
+    # -p cannot keep the entry, so it fails. Neither copy gives that user access.
+    for name, options, exit_code in (("plain", (), 0), ("preserved", ("-p",), 3)):
+        command = make_command("cp", *options, tmp_path / "file", f"ridge:{store_directory}/{name}")
+        copy = subprocess.run(["unshare", "--map-root-user", *command], env=shared_cluster.environment,
+                              timeout=COMMAND_TIMEOUT_S)
+        assert copy.returncode == exit_code
+        assert (shared_mounts[0] / store_directory[1:] / name).stat().st_mode & 0o777 == 0o600

@@ -33,6 +33,7 @@ struct CopyItem {
   CopyNode source;
   CopyLocation target;
   const CopyNode* target_directory = nullptr;  // Null if `target` is the destination operand.
+  const CopyItem* parent = nullptr;            // Null for an operand.
   bool is_sole_operand = false;
   bool is_in_new_directory = false;
 };
@@ -124,8 +125,25 @@ class Copier {
                     co_await source.endpoint->get_node(source.path, SymlinkMode::kFollow));
     if (std::ranges::none_of(destination_ancestors_, std::bind_front(&CopyNode::is_same_file, &node)))
       co_return {};
-    co_return make_error(ErrorCode::kRefused, "cannot copy a directory into itself, {}",
-                         arguments_.destination);
+    co_return make_into_itself_error();
+  }
+
+  // A mount below an operand can show a directory that this copy is filling.
+  Task<Status> check_not_target_ancestor(const CopyItem& item) {
+    for (const CopyItem* level = &item; level != nullptr; level = level->parent) {
+      const CopyNode* const directory = level->target_directory;
+      if (directory == nullptr || directory->attributes.inode_id != item.source.attributes.inode_id) continue;
+      if (item.endpoint == destination_.endpoint && directory->is_same_file(item.source))
+        co_return make_into_itself_error();
+      if (co_await is_in_own_store(item.endpoint, item.source) &&
+          co_await is_in_own_store(destination_.endpoint, *directory))
+        co_return make_into_itself_error();
+    }
+    co_return {};
+  }
+
+  Error make_into_itself_error() const {
+    return make_error(ErrorCode::kRefused, "cannot copy a directory into itself, {}", arguments_.destination);
   }
 
   CopyLocation get_operand_target(const std::string& source_path) const {
@@ -240,7 +258,8 @@ class Copier {
     if (is_symlink) co_return co_await check_symlink_keeps_referent(item, *target);
     // The inode numbers of a mount are those of its store.
     const InodeId target_id = target->attributes.inode_id;
-    if (target_id != source.attributes.inode_id || !co_await is_in_own_store(*target)) co_return {};
+    if (target_id != source.attributes.inode_id || !co_await is_in_own_store(destination_.endpoint, *target))
+      co_return {};
     const Result<StoreEntry> entry = co_await batch_.find_entry(
         co_await batch_.parse_operand(format_path(item.endpoint, source.location.path)),
         SymlinkMode::kFollow);
@@ -248,10 +267,10 @@ class Copier {
     co_return entry->attributes.inode_id == target_id ? make_same_file_error() : Status();
   }
 
-  Task<bool> is_in_own_store(const CopyNode& target) {
-    if (destination_.endpoint == store_.get()) co_return true;
-    if (!is_in_some_store(destination_.endpoint, target)) co_return false;
-    co_return (co_await batch_.parse_operand(target.location.path)).mount_cluster_id ==
+  Task<bool> is_in_own_store(const Endpoint* endpoint, const CopyNode& node) {
+    if (endpoint == store_.get()) co_return true;
+    if (!is_in_some_store(endpoint, node)) co_return false;
+    co_return (co_await batch_.parse_operand(node.location.path)).mount_cluster_id ==
         batch_.get_session().get_connection().get_map()->cluster_id;
   }
 
@@ -269,7 +288,7 @@ class Copier {
     if (endpoint == local_.get())
       referents.local_paths.push_back((link_text.starts_with('/') ? "" : get_parent_prefix(link_path)) +
                                       link_text);
-    if (co_await is_in_own_store(target))
+    if (co_await is_in_own_store(destination_.endpoint, target))
       co_return co_await check_not_referent(std::move(referents), target.attributes.inode_id);
     for (const std::string& path : referents.local_paths) {
       const Result<CopyNode> referent = co_await local_->get_node(path, SymlinkMode::kFollow);
@@ -356,6 +375,10 @@ class Copier {
   // Returns the copy, if other names of the listed source may link to it.
   Task<Result<std::optional<CopyNode>>> copy_contents(CopyItem item) {
     RIDGE_CO_ASSIGN(SourceContents contents, co_await item.endpoint->open_source(item.source));
+    if (contents.file == nullptr && contents.node.attributes.allocated_bytes < contents.data.size()) {
+      contents.file = make_sparse_source(contents.data);
+      if (contents.file != nullptr) contents.data = {};
+    }
     const bool is_listed_file = contents.node.is_same_file(item.source);
     // The listed attributes may be older than the contents. Standard input has none to copy.
     if (item.endpoint == store_.get() || item.source.location.path != "-")
@@ -384,6 +407,7 @@ class Copier {
 
   Task<Status> copy_directory_contents(const CopyItem& item) {
     RIDGE_CO_TRY(co_await check_not_same_file(item));
+    RIDGE_CO_TRY(co_await check_not_target_ancestor(item));
     RIDGE_CO_ASSIGN(TargetAttributes attributes, co_await read_target_attributes(item));
     // The directory must be writable while it is filled.
     Result<CopyNode> target = CopyNode{item.target};
@@ -401,7 +425,7 @@ class Copier {
 
     TaskGroup children;
     const Status listing = co_await item.endpoint->list_directory(
-        item.source, std::bind_front(&Copier::start_child, this, item.endpoint, std::cref(*target), is_new,
+        item.source, std::bind_front(&Copier::start_child, this, std::cref(item), std::cref(*target), is_new,
                                      std::ref(children)));
     co_await children.join();
     RIDGE_CO_TRY(listing);
@@ -432,11 +456,11 @@ class Copier {
     co_return directory;
   }
 
-  Task<bool> start_child(Endpoint* endpoint, const CopyNode& directory, bool is_new_directory,
+  Task<bool> start_child(const CopyItem& parent, const CopyNode& directory, bool is_new_directory,
                          TaskGroup& children, CopyLocation location, Result<CopyNode> node) {
     CopyLocation target = get_child_location(directory, get_base_name(location.path));
-    CopyItem item{endpoint, node ? std::move(*node) : CopyNode{std::move(location)}, std::move(target),
-                  &directory};
+    CopyItem item{parent.endpoint, node ? std::move(*node) : CopyNode{std::move(location)}, std::move(target),
+                  &directory, &parent};
     item.is_in_new_directory = is_new_directory;
     if (!node) {
       co_await report_result(item, node.error());

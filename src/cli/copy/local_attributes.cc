@@ -59,17 +59,19 @@ Result<const AttributeChange*> change_owner(const std::string& path,
 }  // namespace
 
 CopyNode make_local_node(const std::string& path, const struct stat& status) {
-  return {{path},
-          {.inode_id = InodeId{status.st_ino},
-           .type = get_file_type(status.st_mode).value_or(FileType::kRegular),
-           .mode = status.st_mode & ALLPERMS,
-           .user_id = status.st_uid,
-           .group_id = status.st_gid,
-           .link_count = static_cast<uint32_t>(status.st_nlink),
-           .size = static_cast<uint64_t>(status.st_size),
-           .modification_time = make_wall_time(status.st_mtim.tv_sec, status.st_mtim.tv_nsec),
-           .device_number = status.st_rdev},
-          status.st_dev};
+  CopyNode node{{path},
+                {.inode_id = InodeId{status.st_ino},
+                 .type = get_file_type(status.st_mode).value_or(FileType::kRegular),
+                 .mode = status.st_mode & ALLPERMS,
+                 .user_id = status.st_uid,
+                 .group_id = status.st_gid,
+                 .link_count = static_cast<uint32_t>(status.st_nlink),
+                 .size = static_cast<uint64_t>(status.st_size),
+                 .modification_time = make_wall_time(status.st_mtim.tv_sec, status.st_mtim.tv_nsec),
+                 .device_number = status.st_rdev},
+                status.st_dev};
+  node.attributes.allocated_bytes = std::min<uint64_t>(status.st_blocks * S_BLKSIZE, status.st_size);
+  return node;
 }
 
 Status read_open_file_acl(int descriptor, const std::string& path, Attributes& attributes) {

@@ -11,7 +11,6 @@
 namespace ridge {
 namespace {
 
-constexpr uint64_t kStatBlockSize = 512;
 // A read of a stream returns after this time without input, so that the copy can be interrupted.
 constexpr int kStreamPollTimeoutMs = 100;
 
@@ -92,7 +91,7 @@ Result<SourceContents> open_local_source(const std::string& path, ThreadPool& th
     if (data.size() <= *size) return SourceContents{.data = std::move(data), .node = std::move(node)};
     size.reset();  // It is growing, or is in a file system such as /proc that reports no sizes.
   }
-  const bool is_sparse = size && attributes.st_blocks * kStatBlockSize < *size;
+  const bool is_sparse = size && node.attributes.allocated_bytes < *size;
   return SourceContents{
       .file = std::make_unique<LocalSourceFile>(std::move(descriptor), size, is_sparse, thread_pool),
       .node = std::move(node)};

@@ -1,8 +1,41 @@
 #include "cli/copy/source_file.h"
 
+#include <algorithm>
+
 #include "layout/chunk.h"
 
 namespace ridge {
+namespace {
+
+class MemorySourceFile final : public SourceFile {
+ public:
+  MemorySourceFile(ByteChain data, RangeList data_ranges)
+      : SourceFile(data.size(), /*is_sparse=*/true),
+        data_(std::move(data)),
+        data_ranges_(std::move(data_ranges)) {}
+
+ private:
+  Task<Result<std::optional<ByteChain>>> read_bytes(ByteRange range) override {
+    co_return data_.slice(range.begin, range.size());
+  }
+
+  Task<Result<std::optional<ByteRange>>> seek_data(uint64_t offset) override {
+    const auto range = std::ranges::upper_bound(data_ranges_, offset, {}, &ByteRange::end);
+    if (range == data_ranges_.end()) co_return std::nullopt;
+    co_return ByteRange{std::max(range->begin, offset), range->end};
+  }
+
+  ByteChain data_;
+  RangeList data_ranges_;
+};
+
+}  // namespace
+
+std::unique_ptr<SourceFile> make_sparse_source(const ByteChain& data) {
+  RangeList data_ranges = find_nonzero_ranges(data);
+  if (data_ranges == RangeList{{0, data.size()}}) return nullptr;
+  return std::make_unique<MemorySourceFile>(data, std::move(data_ranges));
+}
 
 // The result is empty, and begins at the size, if no data follows.
 Task<Result<ByteRange>> SourceFile::find_data(uint64_t offset) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "base/bytes.h"
@@ -15,7 +16,7 @@ struct FileExtent {
   ByteChain data;
 };
 
-// An open source of a copy that is too large to read at once, or whose size is unknown.
+// An open source of a copy that is too large to read at once, has holes, or has an unknown size.
 class SourceFile {
  public:
   // Called with the size of each read. An error fails the read.
@@ -58,5 +59,8 @@ class SourceFile {
   uint64_t hole_offset_ = 0;
   ByteRange data_range_;
 };
+
+// Returns a source whose holes are the blocks of zeros in `data`, or null if it has none.
+std::unique_ptr<SourceFile> make_sparse_source(const ByteChain& data);
 
 }  // namespace ridge
