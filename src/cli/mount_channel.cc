@@ -15,7 +15,7 @@
 namespace ridge {
 namespace {
 
-// The mount enforces a call's own timeouts. This is the time for its reply to arrive after them.
+// The time for the mount's reply to arrive after the fixed timeout of a call.
 constexpr Duration kForwardingTimeout = 5s;
 // Like a system call, a command waits for a mount whose process is stopped.
 constexpr Duration kMountSilenceTimeout = 24h;
@@ -86,7 +86,7 @@ Task<Result<ReceivedMessage>> MountChannel::forward_call(Address address, Route 
                                            .message = RelayedMessage::wrap_message(std::move(request)),
                                            .timeout = options.timeout,
                                            .silence_timeout = options.silence_timeout};
-  const Duration timeout = is_blob_transfer(method) ? kMountSilenceTimeout : options.timeout;
+  const Duration timeout = options.is_extended_by_progress ? kMountSilenceTimeout : options.timeout;
   const Result<RelayedMessage> reply = co_await client_->call(
       {channel_.socket_name}, kNodeRoute, forward_request,
       {.timeout = std::min<Duration>(timeout, kMountSilenceTimeout) + kForwardingTimeout,

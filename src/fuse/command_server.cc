@@ -175,7 +175,7 @@ Task<Result<RelayedMessage>> CommandServer::forward_call(const ChannelState& cha
   const CallOptions options{
       .timeout = std::clamp(request.timeout, Duration{}, kMaxCallTimeout),
       .silence_timeout = std::clamp(request.silence_timeout, kMinSilenceTimeout, kMaxCallTimeout),
-      .is_extended_by_progress = is_blob_transfer(request.method)};
+      .is_extended_by_progress = true};
   if (options_.key.identity.role != Role::kUser) {
     co_return co_await client_.call(
         request.destination, kNodeRoute,

@@ -20,15 +20,11 @@ struct ForwardCallRequest {
   Route route{};
   MethodId method = 0;
   RelayedMessage message;
-  // The CallOptions of the mount's call.
+  // The CallOptions of the mount's call. Progress extends `timeout`, so the command enforces a fixed one
+  // itself.
   Duration timeout{};
   Duration silence_timeout{};
 };
-
-// True if progress extends the timeout of the mount's call, so that the command cannot know its duration.
-constexpr bool is_blob_transfer(MethodId method) {
-  return method == PutBlobRequest::kMethod || method == ReadBlobRequest::kMethod;
-}
 
 // Returns the id of the key under which the mount's key `key_id` calls as `user_id`, so that users share no
 // session, capability, job or limit. Given that id, it returns the mount's.
