@@ -159,7 +159,7 @@ Task<Result<ScrubState>> wait_for_scrub_pass(ClusterContext context) {
 Task<Result<ExitCode>> run_scrub_wait(ClusterContext context) {
   RIDGE_CO_ASSIGN(const ScrubState state, co_await wait_for_scrub_pass(context));
   context.output.write(format_fields(convert_scrub_state_to_json(state), context.is_json));
-  context.is_json = false;
+  if (context.is_json) co_return co_await run_silent_cluster_wait(wait_for_repair, context);
   co_return co_await run_cluster_wait(wait_for_repair, context);
 }
 

@@ -60,7 +60,8 @@ Task<Result<ExitCode>> run_top(std::shared_ptr<TopArguments> arguments, ClusterC
   for (;; co_await sleep_for(kRefreshInterval)) {
     RIDGE_CO_ASSIGN(const auto reply, co_await context.session.get_connection().call_shard(
                                           kRootShard, GetLoadRequest{arguments->max_row_count}));
-    if (arguments->should_watch && context.output.is_terminal()) context.output.write(kClearScreen);
+    if (arguments->should_watch && !context.is_json && context.output.is_terminal())
+      context.output.write(kClearScreen);
     context.output.write(format_load(reply, context.is_json));
     co_await context.output.flush();
     if (!arguments->should_watch || !context.output.get_status()) co_return ExitCode::kSuccess;

@@ -17,16 +17,15 @@ std::string describe_pending_work(const WaitResult& result, const ClusterConnect
   return connection.get_settings().is_resync_paused ? text + "; resync is paused" : text;
 }
 
-}  // namespace
-
-Task<Result<ExitCode>> run_cluster_wait(ClusterWait wait, ClusterContext context) {
+Task<Result<WaitResult>> wait_with_progress(const ClusterWait& wait, const ClusterContext& context) {
   ClusterConnection& connection = context.session.get_connection();
-  WaitResult result;
-  {
-    const ProgressLine progress([&] { return describe_pending_work(result, connection); });
-    const auto store_progress = [&](const WaitResult& latest) { result = latest; };
-    RIDGE_CO_ASSIGN(result, co_await wait(connection, {context.deadline, store_progress}));
-  }
+  WaitResult latest_result;
+  const ProgressLine progress([&] { return describe_pending_work(latest_result, connection); });
+  const auto store_progress = [&](const WaitResult& result) { latest_result = result; };
+  co_return co_await wait(connection, {context.deadline, store_progress});
+}
+
+void print_result(const WaitResult& result, const ClusterContext& context) {
   const bool is_pending = result.outcome == WaitOutcome::kPending;
   const bool is_protected = result.outcome == WaitOutcome::kProtected;
   if (context.is_json) {
@@ -48,9 +47,13 @@ Task<Result<ExitCode>> run_cluster_wait(ClusterWait wait, ClusterContext context
     context.output.write_line(
         fmt::format("{} files have a failed save; see 'ridge lost list'", result.failed_save_file_count));
   }
-  if (is_protected) co_return ExitCode::kSuccess;
-  if (is_pending)
-    co_return make_error(ErrorCode::kTimeout, "timeout: {}", describe_pending_work(result, connection));
+}
+
+// Prints the causes of a failure on standard error.
+Result<ExitCode> report_outcome(const WaitResult& result, ClusterConnection& connection) {
+  if (result.outcome == WaitOutcome::kProtected) return ExitCode::kSuccess;
+  if (result.outcome == WaitOutcome::kPending)
+    return make_error(ErrorCode::kTimeout, "timeout: {}", describe_pending_work(result, connection));
   if (result.lost_file_count > 0)
     print_error(fmt::format("{} files are lost; see 'ridge lost list'", result.lost_file_count));
   if (result.unplaceable_file_count > 0) {
@@ -59,7 +62,20 @@ Task<Result<ExitCode>> run_cluster_wait(ClusterWait wait, ClusterContext context
                     "'ridge server list'",
                     result.unplaceable_file_count));
   }
-  co_return ExitCode::kSomeFilesFailed;
+  return ExitCode::kSomeFilesFailed;
+}
+
+}  // namespace
+
+Task<Result<ExitCode>> run_cluster_wait(ClusterWait wait, ClusterContext context) {
+  RIDGE_CO_ASSIGN(const WaitResult result, co_await wait_with_progress(wait, context));
+  print_result(result, context);
+  co_return report_outcome(result, context.session.get_connection());
+}
+
+Task<Result<ExitCode>> run_silent_cluster_wait(ClusterWait wait, ClusterContext context) {
+  RIDGE_CO_ASSIGN(const WaitResult result, co_await wait_with_progress(wait, context));
+  co_return report_outcome(result, context.session.get_connection());
 }
 
 }  // namespace ridge

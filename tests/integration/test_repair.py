@@ -1,3 +1,4 @@
+import contextlib
 import random
 import shutil
 import signal
@@ -7,7 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from file_trees import MIB, corrupt_stored_bytes, make_bytes, read_files, write_files
-from harness import Cluster, wait_until
+from harness import Cluster, parse_json_lines, wait_until
 
 
 def upload_protected_files(
@@ -325,3 +326,13 @@ def test_failure_beside_a_restart_is_repaired(start_cluster: Callable[..., Clust
     cluster.run("fsck")
     cluster.run_local("wipe", *restarted_names[:2])
     assert download_files(cluster, tmp_path) == contents
+
+
+def test_json_of_scrub_wait_has_no_text(start_cluster):
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    cluster.run("quota", "set", "ridge:/", "--bytes", "64K")
+    with contextlib.suppress(OSError):
+        (cluster.mount() / "file").write_bytes(bytes(100_000))
+    wait_until(lambda: cluster.get_status()["failed_save_file_count"] == 1, "the file is flagged")
+    cluster.run("scrub", "start")
+    assert len(parse_json_lines(cluster.run("--json", "scrub", "wait", "--timeout", "4m").stdout)) == 1
