@@ -8,6 +8,8 @@ Found by a model that did not write the code.
 
 **Fix.** A mount that cannot start 24 threads is refused with that cause. Its pools start their first thread before it is mounted. Without a reply thread, the event loop replies itself.
 
-**Open.** If the limit is reached later, `run_on_isolated_thread` still aborts. An error there would acknowledge a recall without its refresh, which is worse.
+If the limit is reached later, `run_on_isolated_thread` waits until a thread can start. An error there would acknowledge a recall without its refresh.
 
-**Test.** `test_mount_is_refused_if_its_threads_cannot_start`. A limit that is reached later has no test.
+**Cost.** Calls that need such a thread stall for as long as the limit holds.
+
+**Test.** `test_mount_is_refused_if_its_threads_cannot_start`. `IsolatedThread.WaitsUntilAThreadCanStart` has a later limit.

@@ -6,6 +6,8 @@
 
 #include <future>
 #include <string>
+#include <system_error>
+#include <thread>
 
 #include "base/result.h"
 
@@ -28,6 +30,20 @@ inline Result<int> open_isolated_descriptor(const std::string& path, int flags) 
 }
 inline void close_isolated_descriptor(int descriptor) { ::syscall(SYS_close, descriptor); }
 
+// At a limit on threads, it waits until one can start. A caller could only skip a refresh of the kernel's
+// cache, or guess the arguments of a system call.
+template <typename Function>
+std::future<std::invoke_result_t<Function>> start_thread_with_retries(const Function& function) {
+  constexpr std::chrono::milliseconds kRetryInterval(10);
+  while (true) {
+    try {
+      return std::async(std::launch::async, function);
+    } catch (const std::system_error&) {
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+  }
+}
+
 // Calls `function`, which returns a Result, on a new thread with an empty descriptor table, and waits for it.
 // If `kept_descriptor` is not -1, the table has that one descriptor.
 //
@@ -39,7 +55,7 @@ std::invoke_result_t<Function> run_on_isolated_thread(const Function& function, 
     RIDGE_TRY(isolate_thread(kept_descriptor));
     return function();
   };
-  return std::async(std::launch::async, run_function).get();
+  return start_thread_with_retries(run_function).get();
 }
 
 }  // namespace ridge

@@ -1,36 +1,15 @@
 #include "runtime/real/thread_pool.h"
 
-#include <pthread.h>
 #include <unistd.h>
 
 #include <filesystem>
 
 #include "runtime/real/real_runtime.h"
 #include "support/assertions.h"
+#include "support/thread_start_failure.h"
 
 namespace ridge {
 namespace {
-
-// No thread can start while an instance exists, because its stack would exceed the address space.
-class ThreadStartFailure {
- public:
-  ThreadStartFailure() {
-    ::pthread_getattr_default_np(&original_attributes_);
-    pthread_attr_t attributes;
-    ::pthread_attr_init(&attributes);
-    ::pthread_attr_setstacksize(&attributes, size_t{1} << 60);
-    ::pthread_setattr_default_np(&attributes);
-    ::pthread_attr_destroy(&attributes);
-  }
-  ThreadStartFailure(const ThreadStartFailure&) = delete;
-  ~ThreadStartFailure() {
-    ::pthread_setattr_default_np(&original_attributes_);
-    ::pthread_attr_destroy(&original_attributes_);
-  }
-
- private:
-  pthread_attr_t original_attributes_{};
-};
 
 Task<> check_idle_timeout() {
   ThreadPool pool(4, {.idle_timeout = 1ms});
