@@ -47,11 +47,13 @@ Task<Result<ExitCode>> run_metadata_list(ClusterContext context) {
   co_return ExitCode::kSuccess;
 }
 
-Task<Status> wait_for_metadata_health(ClusterConnection& connection, TimePoint deadline) {
+Task<Status> wait_for_metadata_health(ClusterConnection& connection, TimePoint deadline,
+                                      std::vector<Address> configured_addresses = {}) {
   std::string cause;
   const ProgressLine progress([&] { return escape_for_terminal(cause); });
   while (true) {
-    const Status health = co_await check_metadata_health(connection);
+    Status health = co_await check_joining_nodes(connection, configured_addresses);
+    if (health) health = co_await check_metadata_health(connection);
     if (health || health.has_error_code(ErrorCode::kPermissionDenied)) co_return health;
     cause = health.error().message;
     if (get_time() >= deadline) co_return make_error(ErrorCode::kTimeout, "timeout: {}", cause);
@@ -60,7 +62,8 @@ Task<Status> wait_for_metadata_health(ClusterConnection& connection, TimePoint d
 }
 
 Task<Result<ExitCode>> run_metadata_wait(ClusterContext context) {
-  RIDGE_CO_TRY(co_await wait_for_metadata_health(context.session.get_connection(), context.deadline));
+  RIDGE_CO_TRY(co_await wait_for_metadata_health(context.session.get_connection(), context.deadline,
+                                                 context.session.get_meta_addresses()));
   if (context.is_json) context.output.write_json({{"result", "ok"}});
   co_return ExitCode::kSuccess;
 }
@@ -92,8 +95,10 @@ Status check_majority_remains(const ClusterMap& map, const std::vector<MetaNodeI
 // Each wait can take hours, and another node can fail meanwhile. So they are repeated until the conditions of
 // all hold together. `stopped_ids` and `name` are those of check_majority_remains().
 Task<Result<WaitResult>> wait_for_redundancy(std::vector<MetaNodeId> stopped_ids, std::string name,
+                                             std::vector<std::string> server_names,
                                              ClusterConnection& connection, WaitOptions options) {
   options.is_for_maintenance = true;
+  options.stopped_server_names = std::move(server_names);
   while (true) {
     if (!stopped_ids.empty()) RIDGE_CO_TRY(co_await wait_for_metadata_health(connection, options.deadline));
     const std::shared_ptr<const ClusterMap> map = connection.get_map();
@@ -135,7 +140,8 @@ Task<Result<ExitCode>> run_wait_to_stop(std::shared_ptr<ServerSelection> selecti
                          "no node is named {:?}; see 'ridge server list' and 'ridge metadata list'",
                          names.front());
   }
-  co_return co_await run_cluster_wait(std::bind_front(wait_for_redundancy, meta_node_ids, name), context);
+  co_return co_await run_cluster_wait(std::bind_front(wait_for_redundancy, meta_node_ids, name, names),
+                                      context);
 }
 
 // Fails if no node answers.
