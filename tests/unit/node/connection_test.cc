@@ -101,6 +101,24 @@ SIMULATION_TEST_F(Connection, RelayCarriesRequestsOnlyToMetadataNodesAndOnlyOnce
   EXPECT_ERROR(co_await client.call(relay_address, kNodeRoute, request), ErrorCode::kUnreachable);
 }
 
+// Expected to fail: see the known issues in README.md.
+SIMULATION_TEST_F(Connection, DISABLED_RelayedCallWaitsForTheLinkOfItsRelay) {
+  CO_ASSERT_OK(co_await start_cluster());
+  RpcClient& client = cluster->get_connection().get_rpc_client();
+  const Address relay_address = get_map().meta_nodes[0].address;
+  const RelayRequest request{.destination = get_map().meta_nodes[1].address,
+                             .route = kNodeRoute,
+                             .method = FindLeaderRequest::kMethod,
+                             .message = {.attachments = Bytes::take_string(std::string(8 * kMiB, 'x'))},
+                             .timeout = 30s,
+                             .silence_timeout = 10s};
+  simulator.get_network().set_send_rate(relay_address.host, 100'000, SimulatedNetwork::Queueing::kFair);
+  const auto reply =
+      co_await client.call(relay_address, kNodeRoute, request, {.is_extended_by_progress = true});
+  EXPECT_FALSE(reply.has_error_code(ErrorCode::kTimeout))
+      << "a relayed call has timed out during its transfer";
+}
+
 SIMULATION_TEST_F(Connection, ARelayWithoutAMapIsUnreachable) {
   CO_ASSERT_OK(co_await start_cluster());
   for (const std::string& name : cluster->get_meta_names()) cluster->get_host(name).kill();
