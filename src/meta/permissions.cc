@@ -18,15 +18,16 @@ std::string format_access(AccessMask access, bool is_directory) {
   return fmt::to_string(fmt::join(names, " and "));
 }
 
+bool is_mapped(const std::vector<MappedIdRange>& ranges, uint32_t id) {
+  return std::ranges::any_of(ranges, [id](MappedIdRange range) {
+    return id >= range.first_id && id - range.first_id < range.count;
+  });
+}
+
 // `Subject` is Inode or Attributes.
 template <typename Subject>
 bool has_linux_capability(const Caller& caller, const Subject& subject, int capability) {
   const LinuxCapabilities& capabilities = caller.credentials.linux_capabilities;
-  const auto is_mapped = [](const std::vector<MappedIdRange>& ranges, uint32_t id) {
-    return std::ranges::any_of(ranges, [id](MappedIdRange range) {
-      return id >= range.first_id && id - range.first_id < range.count;
-    });
-  };
   return is_privileged(caller) || ((capabilities.mask & CAP_TO_MASK(capability)) != 0 &&
                                    is_mapped(capabilities.user_ids, subject.user_id) &&
                                    is_mapped(capabilities.group_ids, subject.group_id));
@@ -95,17 +96,25 @@ Status check_ownership_change(const Caller& caller, const AttributeChange& chang
   return {};
 }
 
+// As inode_owner_or_capable() of Linux. Unlike a removal in a sticky directory, it needs no mapped group.
+Status check_attribute_owner(const Caller& caller, const Inode& inode) {
+  const LinuxCapabilities& capabilities = caller.credentials.linux_capabilities;
+  if ((capabilities.mask & CAP_TO_MASK(CAP_FOWNER)) != 0 && is_mapped(capabilities.user_ids, inode.user_id))
+    return {};
+  return check_owner(caller, inode);
+}
+
 Status check_attribute_change(const Caller& caller, const AttributeChange& change, const Inode& inode) {
   RIDGE_TRY(check_ownership_change(caller, change, inode));
   const bool has_explicit_time = (change.access_time && change.access_time->time) ||
                                  (change.modification_time && change.modification_time->time);
   if (change.mode || change.access_acl || change.default_acl || change.policy || has_explicit_time)
-    RIDGE_TRY(check_owner(caller, inode));
+    RIDGE_TRY(check_attribute_owner(caller, inode));
   if (change.size) {
     return change.is_open_for_writing ? check_content_access(caller, inode, kWriteAccess)
                                       : check_access(caller, inode, kWriteAccess);
   }
-  if ((change.access_time || change.modification_time) && !check_owner(caller, inode)) {
+  if ((change.access_time || change.modification_time) && !check_attribute_owner(caller, inode)) {
     return check_access(caller, inode, kWriteAccess);
   }
   return {};
