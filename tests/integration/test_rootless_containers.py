@@ -28,9 +28,10 @@ def test_root_of_a_container_changes_a_file_of_an_unmapped_group(start_cluster):
 
 
 @pytest.mark.parametrize(("user_id", "group_id", "option", "unmapped_id"), [
-    (1001, 1001, "rw", "uid 1001"), (0, 1002, "rw", "gid 1002"), (0, 0, "rw", None), (1001, 1001, "ro", None)])
-def test_mount_in_a_user_namespace_serves_its_user_or_refuses(start_cluster, tmp_path, user_id, group_id, option,
-                                                              unmapped_id):
+    (1001, 1001, "rw", "uid 1001"), (0, 1002, "rw", "gid 1002"),
+    (0, 0, "rw", None), (1001, 1001, "ro", None)])
+def test_mount_in_a_user_namespace_serves_its_user_or_refuses(start_cluster, tmp_path, user_id, group_id,
+                                                              option, unmapped_id):
     cluster = start_cluster(storage_count=2, has_trash=True)
     cluster.run("key", "create", tmp_path / "key", "--role", "user", "--uid", user_id, "--gid", group_id,
                 "--config", cluster.directory / "node.toml")

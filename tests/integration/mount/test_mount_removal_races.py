@@ -246,3 +246,20 @@ def test_own_rename_keeps_a_working_directory_whose_name_was_reused(roots: Direc
             (root / "run").rename(root / "done")
             (root / "done").stat()
             assert Path.cwd() == root / "done"
+
+
+def test_o_path_open_of_a_moving_directory_gives_no_estale(roots: Directories) -> None:
+    for name in ("first/directory", "second", "third/local"):
+        (roots[1] / name).mkdir(parents=True)
+
+    def open_paths(_: int) -> set[str]:
+        return {get_result(lambda path: os.close(os.open(path, os.O_PATH)), roots[0] / name / "directory")
+                for name in ("first", "second") * (CALL_COUNT // 2)}
+
+    def make_moves(first: Path, second: Path) -> list[Callable[[], object]]:
+        return [lambda: first.rename(second), lambda: second.rename(first)]
+
+    with (repeat_in_background(*make_moves(roots[1] / "first/directory", roots[1] / "second/directory")),
+          repeat_in_background(*make_moves(roots[0] / "third/local", roots[0] / "first/local")),
+          ThreadPoolExecutor(WORKER_COUNT) as pool):
+        assert set().union(*pool.map(open_paths, range(WORKER_COUNT))) <= {"ok", "ENOENT"}
