@@ -21,5 +21,8 @@ Rejected for `O_PATH`: taking the end of the thread's call as the confirmation. 
   A rename between two directories holds the mutex itself. So an unknown call must not get the move.
 - An unknown call cannot get a temporary node either. If it is a `chdir`, the later move would invalidate the new working directory, whose `getcwd` would then fail.
 - A second node also still results from the last name of a rename, and from a repeated rename, `chdir` or open of a directory.
+- Six threads that open a directory with `O_PATH` can still get ESTALE while another client moves it continuously and this mount renames. With `RIDGE_TEST_MOUNT_MODE=leases`,
+  `test_o_path_open_of_a_moving_directory_gives_no_estale` failed in 40 of 48 runs before the change, and in 8 of 48 after it. It is not diagnosed.
+  My guess: the kernel applies the reply to a retry only after another thread has moved the same node elsewhere.
 
 **Tests.** `test_mount_parent_after_move.py`. Ten of its cases fail without the change.

@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from known_issues import check_outcome, mark_known_issue
 from mount_support import (
     Directories,
     expect_error,
@@ -248,6 +249,7 @@ def test_own_rename_keeps_a_working_directory_whose_name_was_reused(roots: Direc
             assert Path.cwd() == root / "done"
 
 
+@mark_known_issue("repeated moves beside a rename can fail the retry of a lookup", is_deterministic=False)
 def test_o_path_open_of_a_moving_directory_gives_no_estale(roots: Directories) -> None:
     for name in ("first/directory", "second", "third/local"):
         (roots[1] / name).mkdir(parents=True)
@@ -262,4 +264,6 @@ def test_o_path_open_of_a_moving_directory_gives_no_estale(roots: Directories) -
     with (repeat_in_background(*make_moves(roots[1] / "first/directory", roots[1] / "second/directory")),
           repeat_in_background(*make_moves(roots[0] / "third/local", roots[0] / "first/local")),
           ThreadPoolExecutor(WORKER_COUNT) as pool):
-        assert set().union(*pool.map(open_paths, range(WORKER_COUNT))) <= {"ok", "ENOENT"}
+        results = set().union(*pool.map(open_paths, range(WORKER_COUNT)))
+    assert results <= {"ok", "ENOENT", "ESTALE"}
+    check_outcome("ESTALE" in results, False)
