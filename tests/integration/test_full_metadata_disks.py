@@ -101,6 +101,29 @@ def test_removal_on_a_full_metadata_disk_can_be_restored(start_cluster, tmp_path
         assert cluster.read_file("/kept") == b"results"
 
 
+@requires_loop_devices
+def test_large_removal_on_a_full_metadata_disk_skips_the_trash(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1, meta_count=1, has_trash=True)
+    cluster.run_local("kill", "meta-0")
+    disk = cluster.directory / "meta-0"
+    (disk / "reserve").unlink(missing_ok=True)
+    with move_to_disk_image(disk, tmp_path / "image", 400 << 20):
+        cluster.run_local("start", "meta-0")
+        root = cluster.mount()
+        names = [f"file-{index}" for index in range(6)]
+        for name in names:
+            (root / name).touch()
+            for index in range(15):
+                os.setxattr(root / name, f"user.{index}", bytes(65536))
+        space = os.statvfs(disk)
+        with open(disk / "filler", "wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, (space.f_bavail - space.f_blocks // 8) * space.f_frsize)
+        wait_until(lambda: cluster.get_status()["full_meta_nodes"], "the disk is full")
+        cluster.run("rm", *(f"ridge:/{name}" for name in names))
+        # The second file takes the shard's trash above 1 MiB.
+        assert len(list_trash(cluster, "ridge:/")) <= 2
+
+
 def fill_disk(disk):
     with contextlib.suppress(OSError), open(disk / "filler", "ab", buffering=0) as filler:
         while filler.write(bytes(1024)):

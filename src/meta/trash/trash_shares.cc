@@ -13,6 +13,9 @@ namespace {
 constexpr uint64_t kProtectedShareBytes = 4 * kMiB;
 // A full disk keeps this much of a shard's trash: about 2,000 names.
 constexpr uint64_t kProtectedTotalBytes = kMiB;
+// Above that total, only a share up to this size grows on a full disk: about 128 names. A removal into the
+// trash needs space, and a disk without free bytes cannot compact.
+constexpr uint64_t kFullDiskShareBytes = 64 * kKiB;
 
 struct TrashShareRecord {
   uint64_t byte_count = 0;
@@ -75,8 +78,8 @@ bool TrashShares::has_room(uint32_t user_id, bool is_disk_full) const {
   if (is_disk_full && !is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version))
     return false;
   const uint64_t byte_count = get_bytes(user_id);
-  return byte_count <= 2 * kProtectedShareBytes ||
-         (!is_disk_full && byte_count <= find_trim_target().value_or(UINT64_MAX));
+  if (is_disk_full) return is_total_protected() || byte_count <= kFullDiskShareBytes;
+  return byte_count <= 2 * kProtectedShareBytes || byte_count <= find_trim_target().value_or(UINT64_MAX);
 }
 
 bool TrashShares::is_total_protected() const { return total_bytes_ <= kProtectedTotalBytes; }
