@@ -109,19 +109,17 @@ def test_large_removal_on_a_full_metadata_disk_skips_the_trash(start_cluster, tm
     (disk / "reserve").unlink(missing_ok=True)
     with move_to_disk_image(disk, tmp_path / "image", 400 << 20):
         cluster.run_local("start", "meta-0")
-        root = cluster.mount()
-        names = [f"file-{index}" for index in range(6)]
-        for name in names:
-            (root / name).touch()
-            for index in range(15):
-                os.setxattr(root / name, f"user.{index}", bytes(65536))
+        (tmp_path / "links").mkdir()
+        for index in range(1200):
+            (tmp_path / "links" / str(index)).symlink_to("x" * 4000)
+        cluster.run("cp", "-r", tmp_path / "links", "ridge:/links")
         space = os.statvfs(disk)
         with open(disk / "filler", "wb") as filler:
             os.posix_fallocate(filler.fileno(), 0, (space.f_bavail - space.f_blocks // 8) * space.f_frsize)
         wait_until(lambda: cluster.get_status()["full_meta_nodes"], "the disk is full")
-        cluster.run("rm", *(f"ridge:/{name}" for name in names))
-        # The second file takes the shard's trash above 1 MiB.
-        assert len(list_trash(cluster, "ridge:/")) <= 2
+        cluster.run("rm", "-r", "ridge:/links")
+        # All links are on the shard of their directory, which accepts 1 MiB of them.
+        assert 0 < len(list_trash(cluster, "ridge:/")) <= (1 << 20) // 4000
 
 
 def fill_disk(disk):
