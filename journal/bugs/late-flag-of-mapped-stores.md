@@ -15,3 +15,6 @@ The protocol is unchanged.
 **Test.** `FailedSave.OfStoresInAPartitionDoesNotFlagALaterReplacement` and the two that follow it.
 
 **What remains.** If the writer's own truncation or hole punch is still queued before the discarded stores, their generation is unknown, and the flag applies to any contents.
+
+**Simulation.** The fix hid the planted bug `flag-ignores-next-lock-owner`: no seed of 3,000 found it, because the shard now refuses the flag of a writer that has not seen the new contents.
+In half of the cases the workload now reads those contents first.

@@ -99,6 +99,8 @@ class UnsyncedWorkload final : public Workload {
     const InodeId inode_id = file.get_inode_id();
     RIDGE_CO_TRY(co_await client.get_namespace().set_lock({}, inode_id, kExclusiveLock));
     RIDGE_CO_ASSIGN(const Attributes saved, co_await client.put_file({}, link, Bytes::copy_from("next")));
+    // After a read, the refused stores count as stores into the new contents.
+    if (draw_boolean(0.5)) RIDGE_CO_TRY(co_await file.read(0, saved.size));
     locked_inode_ids_.insert(inode_id);
     const absl::Cleanup end_contention = [&] { locked_inode_ids_.erase(inode_id); };
     co_await outlast_session(session_timeout_);
