@@ -21,6 +21,20 @@ bool is_fully_buffered(ByteRange range, const FileWriter::Overlay& overlay) {
   return range.begin >= range.end;
 }
 
+// True if a target of the file's pool has space for `byte_count`, and the pool also for `unsaved_bytes`.
+bool has_storage_space(const ClusterMap& map, const FileLayout& layout, uint64_t byte_count,
+                       uint64_t unsaved_bytes) {
+  uint64_t total_bytes = 0;
+  bool has_target = false;
+  for (const TargetInfo& target : map.targets) {
+    if (target.pool_id != get_primary_mirror(layout).pool_id || !is_target_usable(target)) continue;
+    total_bytes += target.available_bytes;
+    has_target |= target.available_bytes >= byte_count;
+    if (has_target && total_bytes >= unsaved_bytes + byte_count) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Status check_file_range(uint64_t offset, uint64_t size) {
@@ -41,7 +55,7 @@ OpenFile::Handle::Handle(ClientContext& client_context, const Credentials& crede
       access(access_mask),
       writer(FileWriter::attach_file(context, reply.attributes, *reply.layout)),
       caller(writer->add_caller(credentials, (access & kReadAccess) != 0 && (access & kWriteAccess) != 0)),
-      quota_probe_size(reply.is_at_quota ? reply.attributes.size + kMinQuotaRoomBytes : 0),
+      quota_estimate(context, reply),
       open_lease{reply.whole_file_open_number, reply.lease_incarnation, reply.is_created},
       reader(context, credentials, std::move(reply)) {
   // The writer holds its own reference.
@@ -260,14 +274,21 @@ Task<Status> OpenFile::check_space(ByteRange range) {
                                                                 range.size() - allocated_bytes);
 }
 
-bool OpenFile::is_save_likely_to_fail(uint64_t byte_count) const {
-  const uint64_t saved_size = handle_->writer->get_committed_attributes().size;
-  if (saved_size < handle_->quota_probe_size && get_cached_attributes().size > saved_size) return true;
-  const auto& layout = handle_->writer->get_layout();
-  return std::ranges::none_of(handle_->context.connection->get_map()->targets, [&](const TargetInfo& target) {
-    return (!layout || target.pool_id == get_primary_mirror(*layout).pool_id) && is_target_usable(target) &&
-           target.available_bytes >= byte_count;
-  });
+bool OpenFile::may_lack_room(ByteRange range) const {
+  const uint64_t size = get_cached_attributes().size;
+  const QuotaEstimate& estimate = handle_->quota_estimate;
+  if (range.end > size &&
+      (estimate.is_expired() || !estimate.has_room(range.end, range.end - std::max(size, range.begin))))
+    return true;
+  return !has_storage_space(*handle_->context.connection->get_map(), *handle_->writer->get_layout(),
+                            range.size(), handle_->context.write_budget.get_used_bytes());
+}
+
+Task<bool> OpenFile::prepare_immediate_save(ByteRange range) {
+  if (range.end > get_cached_attributes().size) co_await handle_->quota_estimate.refresh(get_inode_id());
+  if (!may_lack_room(range)) co_return false;
+  if (!is_append_incomplete()) co_await flush();
+  co_return true;
 }
 
 Task<> OpenFile::flush() { return handle_->writer->flush(); }
@@ -279,6 +300,8 @@ Task<> OpenFile::flush_or_flag() {
   writer.flag_unreported_failure(handle_->caller);
   co_await writer.flush();
 }
+
+void OpenFile::flag_unreported_failure() { handle_->writer->flag_unreported_failure(handle_->caller); }
 
 Status OpenFile::check_discarded_stores(ByteRange range) const {
   return handle_->writer->check_discarded_stores(range);

@@ -110,9 +110,12 @@ class OpenFile {
   // Returns kNoSpace if the unallocated bytes of `range`, with their mirrors and parity, do not fit the
   // cluster now. It reserves nothing.
   Task<Status> check_space(ByteRange range);
-  // Call it after a write of `byte_count` bytes. True if the buffered writes extend a file that was at its
-  // quota at the open, or if no target had room for the write in the last cluster map. It sends nothing.
-  bool is_save_likely_to_fail(uint64_t byte_count) const;
+  // Call it before a write of `range`. True unless recent knowledge shows that its quotas and its pool have
+  // room for it, beside the client's unsaved writes. It sends nothing.
+  bool may_lack_room(ByteRange range) const;
+  // Call it if may_lack_room() is true. It asks the shard, and returns true if the write must be saved before
+  // it succeeds. The earlier writes are then saved, so that its failure does not discard them.
+  Task<bool> prepare_immediate_save(ByteRange range);
 
   // fsync(2), for the writes of all handles of the inode. With SyncMode::kImmediate it also waits for the
   // mirrors and parity. It sends nothing if nothing was written.
@@ -133,6 +136,8 @@ class OpenFile {
   Task<> flush();
   // The same, and flags the file if bytes of this handle were discarded and no call has returned the error.
   Task<> flush_or_flag();
+  // Only queues that flag.
+  void flag_unreported_failure();
   // Fails if `range` has discarded bytes of WriteSource::kMapping, until each handle with O_RDWR is closed or
   // has called accept_discarded_stores(). Programs ignore the errors of an unlock and of close(2), and would
   // then continue on earlier contents of their shared memory.

@@ -7,6 +7,7 @@
 #include "client/file_reader.h"
 #include "client/file_writer.h"
 #include "client/open_file.h"
+#include "client/quota_estimate.h"
 
 namespace ridge {
 
@@ -32,8 +33,7 @@ class OpenFile::Handle {
   const AccessMask access;
   const std::shared_ptr<FileWriter> writer;
   FileWriter::Caller caller;
-  // If the file was at its quota at the open, the size that shows that there is room again. Otherwise zero.
-  const uint64_t quota_probe_size;
+  QuotaEstimate quota_estimate;
   const OpenLease open_lease;
   FileReader reader;
   std::string path;  // Empty unless the file was opened by its path.

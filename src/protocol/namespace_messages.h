@@ -47,6 +47,8 @@ struct OpenOptions {
   // their validity. A directory gets LeaseKind::kPermissions, and kInode unless it has just changed.
   bool has_kernel_cache = false;
   bool should_watch_owner = false;  // In a read (owner_watch_messages.h). `has_kernel_cache` implies it.
+  // In a read without `access`: sets InodeReply::quota_room_bytes if the caller may save the file.
+  bool should_report_quota_room = false;
 
   // For lifecycle rules. False for stat(2), access(2) and the like.
   bool is_use() const { return should_keep_open || chunk_limit > 0; }
@@ -77,8 +79,13 @@ struct InodeReply {
   uint64_t lookup_capability = 0;       // The same for an open with read access, and its reads.
   uint64_t reference_capability = 0;    // For a user key's SessionReport.
   uint64_t lease_incarnation = 0;       // After OpenOptions::should_lease_whole_file, as in LeaseRangeReply.
-  bool is_at_quota = false;             // For an open with write access. It is an estimate.
+  bool is_at_quota = false;             // An estimate that stands for `quota_room_bytes` in format version 5.
   uint64_t whole_file_open_number = 0;  // OpenOptions::open_number, if the session got the whole file.
+  // For write access to a file with a quota of bytes: the growth that the shard has reserved in all of its
+  // quotas. The shard's other files share that reservation.
+  std::optional<uint64_t> quota_room_bytes;
+  uint32_t charged_xattr_bytes =
+      0;  // Of a directory: the bytes of its extended attributes that quotas count.
 };
 
 // A read.

@@ -174,13 +174,17 @@ Task<Status> buffer_bytes(const Request& request, FileHandle& handle, WriteKind 
       std::bind_front(fetch_size, std::ref(request.get_client()), handle.file.get_inode_id()));
 }
 
-// Returns the save that must precede the reply to a change of `byte_count` bytes. The kernel sends no fsync
-// on a file with direct I/O. A program that ignores the result of close(2) gets EDQUOT and ENOSPC only from
-// here.
-std::optional<SyncKind> choose_save(const FileHandle& handle, bool is_synchronous, uint64_t byte_count) {
+// Returns the save that must precede the reply to a change. The kernel sends no fsync on a file with direct
+// I/O. A program that ignores the results of close(2) and unlocks gets EDQUOT and ENOSPC only from here.
+std::optional<SyncKind> choose_save(const FileHandle& handle, bool is_synchronous, bool may_lack_room) {
   if (is_synchronous) return SyncKind::kSync;
-  if (handle.flush_outlook == FlushOutlook::kNotExpected) return SyncKind::kImplicit;
-  return handle.file.is_save_likely_to_fail(byte_count) ? std::optional(SyncKind::kImplicit) : std::nullopt;
+  if (may_lack_room || handle.flush_outlook == FlushOutlook::kNotExpected) return SyncKind::kImplicit;
+  return std::nullopt;
+}
+
+Task<Status> prepare_immediate_save(OpenFile& file, ByteRange range, bool& may_lack_room) {
+  may_lack_room = co_await file.prepare_immediate_save(range);
+  co_return {};
 }
 
 // Other clients' changes recall no append without a lease. Its late save could follow a truncation and a
@@ -208,13 +212,20 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, FileInfo info, Wr
   // The call may end early, so each of its parts must be durable.
   if (kind == WriteKind::kContinuedAppend && (is_synchronous || is_initialization)) kind = WriteKind::kAppend;
   const bool is_continued = kind == WriteKind::kContinuedAppend;
+  const auto get_changed_range = [&] {
+    const uint64_t size = handle.file.get_cached_attributes().size;
+    return is_append(kind) ? ByteRange{size, size + range.size()} : range;
+  };
+  bool may_lack_room = handle.file.may_lack_room(get_changed_range());
+  if (may_lack_room)
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(
+        prepare_immediate_save(handle.file, get_changed_range(), may_lack_room)));
   auto change = request.run_until_abandoned(buffer_bytes(request, handle, kind, offset, data));
   const uint64_t old_size = handle.file.get_cached_attributes().size;
-  const ByteRange changed_range = is_append(kind) ? ByteRange{old_size, old_size + data.size()} : range;
-  RIDGE_CO_TRY(
-      co_await context.page_cache.run_extensible_write(inode_id, changed_range, old_size, std::move(change)));
+  RIDGE_CO_TRY(co_await context.page_cache.run_extensible_write(inode_id, get_changed_range(), old_size,
+                                                                std::move(change)));
   std::optional<SyncKind> save =
-      is_continued ? std::nullopt : choose_save(handle, is_synchronous, range.size());
+      is_continued ? std::nullopt : choose_save(handle, is_synchronous, may_lack_room);
   if (!save && is_initialization) save = SyncKind::kImplicit;
   if (save) {
     RIDGE_CO_TRY(co_await request.run_until_abandoned(handle.file.sync({*save})));
@@ -406,6 +417,10 @@ Task<Status> copy_range(Request& request, uint64_t source_id, uint64_t source_of
     co_await page_cache.drop_outdated_pages(source_handle->leased_inode_id);
     co_return Error{ErrorCode::kUnsupported, "the destination range starts or ends inside a page"};
   }
+  bool may_lack_room = !data.empty() && destination_handle->file.may_lack_room(range);
+  if (may_lack_room)
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(
+        prepare_immediate_save(destination_handle->file, range, may_lack_room)));
   if (!data.empty()) {
     request.count_read_bytes(data.size());
     request.count_written_bytes(data.size());
@@ -415,7 +430,7 @@ Task<Status> copy_range(Request& request, uint64_t source_id, uint64_t source_of
             destination_handle->leased_inode_id, destination_handle->file, destination_offset, data)));
     RIDGE_CO_TRY(co_await report_save(request, *destination_handle, std::move(change)));
   }
-  if (const auto kind = choose_save(*destination_handle, destination_handle->is_synchronous, data.size())) {
+  if (const auto kind = choose_save(*destination_handle, destination_handle->is_synchronous, may_lack_room)) {
     auto save = request.run_until_abandoned(destination_handle->file.sync({*kind}));
     RIDGE_CO_TRY(co_await report_save(request, *destination_handle, std::move(save)));
   }

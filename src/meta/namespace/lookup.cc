@@ -94,6 +94,7 @@ Status check_open(Namespace& services, RequestContext& context, const Inode& ino
 InodeReply open_inode(Namespace& services, RequestContext& context, const Inode& inode,
                       const OpenOptions& open) {
   InodeReply reply{.attributes = get_attributes(inode), .symlink_target = inode.symlink_target};
+  if (inode.directory) reply.charged_xattr_bytes = inode.charged_xattr_bytes;
   if (inode.type != FileType::kRegular) return reply;
   services.shard.get_file_reads().record_read(inode.id, context.session_id);
   if (open.is_use()) services.shard.get_lifecycle().get_uses().record_use(context.transaction, inode.id);

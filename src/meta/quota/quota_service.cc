@@ -299,10 +299,16 @@ Task<Result<uint64_t>> QuotaService::check_directory_move(InodeId directory_id, 
     RIDGE_CO_ASSIGN(const std::vector<Usage> usages, co_await tracker_.collect_usage({directory_id}));
     usage = usages.front();
   }
+  RIDGE_CO_ASSIGN(const InodeReply directory,
+                  co_await shard_.get_connection().call_shard(get_shard_id(directory_id),
+                                                              GetInodeRequest{.inode_id = directory_id}));
+  const Usage own_usage{.byte_count = directory.charged_xattr_bytes,
+                        .file_count = 1,
+                        .stored_bytes = directory.charged_xattr_bytes};
   RIDGE_CO_ASSIGN(const std::vector<TreeReport> reports, co_await describe_trees(std::move(tree_ids)));
   for (const TreeReport& tree : reports)
     RIDGE_CO_TRY(check_limit({}, tree.limit.value_or(Usage()), tree.usage,
-                             (*usage)->get_saturated_counts() + Usage{.file_count = 1}));
+                             (*usage)->get_saturated_counts() + own_usage));
   co_return move_id;
 }
 

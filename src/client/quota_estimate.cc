@@ -1,0 +1,55 @@
+#include "client/quota_estimate.h"
+
+#include "base/format_version.h"
+#include "runtime/task_group.h"
+
+namespace ridge {
+namespace {
+
+constexpr Duration kRoomLifetime = 1s;
+// A file without a quota can get one while it is open.
+constexpr Duration kUnlimitedLifetime = 60s;
+constexpr Duration kRefreshTimeout = 2s;
+
+}  // namespace
+
+QuotaEstimate::QuotaEstimate(ClientContext& context, const InodeReply& reply) : context_(context) {
+  record_reply(reply, context_.write_budget.get_released_bytes());
+}
+
+bool QuotaEstimate::has_room(uint64_t size, uint64_t new_byte_count) const {
+  if (!room_bytes_) return true;
+  const WriteBudget& budget = context_.write_budget;
+  const uint64_t written_bytes = budget.get_used_bytes() + budget.get_released_bytes() - released_bytes_;
+  // Holes count for a quota, but take no buffer.
+  const uint64_t growth_bytes = std::max(size - std::min(size, file_size_), new_byte_count);
+  return written_bytes + growth_bytes <= *room_bytes_;
+}
+
+Task<> QuotaEstimate::refresh(InodeId inode_id) {
+  const uint64_t released_bytes = context_.write_budget.get_released_bytes();
+  // The open has checked the permissions, which may have changed since.
+  GetInodeRequest request{{{.is_prechecked = true}}, inode_id};
+  if (is_feature_enabled(Feature::kFormatVersion6, context_.connection->get_map()->format_version))
+    request.open.should_report_quota_room = true;
+  else
+    request.open.access = kWriteAccess;
+  const auto reply = co_await with_timeout(
+      kRefreshTimeout, context_.caller.call_read(get_shard_id(inode_id), std::move(request)));
+  if (reply && *reply) co_return record_reply(**reply, released_bytes);
+  if (room_bytes_) room_bytes_ = 0;
+  renew_expiry_time();
+}
+
+void QuotaEstimate::record_reply(const InodeReply& reply, uint64_t released_bytes) {
+  room_bytes_ = reply.is_at_quota ? 0 : reply.quota_room_bytes;
+  file_size_ = reply.attributes.size;
+  released_bytes_ = released_bytes;
+  renew_expiry_time();
+}
+
+void QuotaEstimate::renew_expiry_time() {
+  expiry_time_ = get_time() + (room_bytes_ ? kRoomLifetime : kUnlimitedLifetime);
+}
+
+}  // namespace ridge
