@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import inspect
 import os
 import selectors
 import signal
@@ -90,6 +91,19 @@ def open_descriptor(path: Path, flags: int, mode: int = 0o644) -> Iterator[int]:
         yield descriptor
     finally:
         os.close(descriptor)
+
+
+def open_outside_quota(path, flags):
+    """Opens `path` while it is outside its directory, so that the mount buffers writes beyond its quota."""
+    outside_path = os.path.join(os.path.dirname(os.path.dirname(path)), f"outside-{os.getpid()}")
+    if os.path.exists(path):
+        os.rename(path, outside_path)
+    descriptor = os.open(outside_path, flags)
+    os.rename(outside_path, path)
+    return descriptor
+
+
+OPEN_OUTSIDE_QUOTA_SOURCE = inspect.getsource(open_outside_quota)
 
 
 @contextlib.contextmanager

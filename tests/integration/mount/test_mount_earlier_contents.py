@@ -3,7 +3,6 @@
 import mmap
 import os
 import stat
-import subprocess
 
 import pytest
 from harness import wait_until
@@ -85,9 +84,9 @@ def test_restore_brings_back_the_flag_of_replaced_contents(cluster, is_dismissed
     directory = cluster.mount() / "limited"
     directory.mkdir()
     (directory / "log").write_bytes(b"saved")
-    cluster.run("quota", "set", "ridge:/limited", "--bytes", "1M")
-    subprocess.run(["bash", "-c", "head -c 2M /dev/zero | dd of=log bs=2M iflag=fullblock conv=notrunc"],
-                   cwd=directory)
+    with pytest.raises(OSError, match="quota exceeded"), open(directory / "log", "r+b", buffering=0) as log:
+        cluster.run("quota", "set", "ridge:/limited", "--bytes", "1M")
+        log.write(bytes(2 << 20))
     wait_until(lambda: "failed_save" in cluster.get_layout("/limited/log"), "the file is flagged")
     saved_contents = cluster.read_file("/limited/log")
     if is_dismissed:

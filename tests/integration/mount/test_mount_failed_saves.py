@@ -58,7 +58,8 @@ def test_failed_save_is_never_hidden(start_cluster: Callable[..., Cluster]) -> N
 
     check_unlock_reports_failure(directory / "flock", fcntl.flock, fcntl.LOCK_UN)
     check_unlock_reports_failure(directory / "downgrade", fcntl.lockf, fcntl.LOCK_SH)
-    assert cluster.run_json("lost", "list") == []
+    dismissed_files = cluster.run_json("lost", "dismiss", "-r", "ridge:/")
+    assert sorted(row["path"] for row in dismissed_files) == ["/downgrade", "/flock"]
 
     old_contents = random.randbytes(1000)
     (directory / "exit").write_bytes(old_contents)
@@ -101,9 +102,10 @@ def test_failed_save_is_never_hidden(start_cluster: Callable[..., Cluster]) -> N
 def test_append_over_a_quota_blocks_no_read_and_no_maintenance(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(storage_count=3)
     path = cluster.mount() / "job.log"
-    cluster.run("quota", "set", "ridge:/", "--bytes", "1M")
     path.write_bytes(b"first line\n")
-    run_program("bash", "-c", 'printf "%2000000s" "" >> "$0"', path)
+    with expect_error(errno.EDQUOT), path.open("ab") as log:
+        cluster.run("quota", "set", "ridge:/", "--bytes", "1M")
+        subprocess.run(["bash", "-c", 'printf "%2000000s" ""'], stdout=log)
 
     assert cluster.run_json("resync", "wait", path, exit_code=3)[0]["result"] != "ok"
     assert path.read_bytes() == b"first line\n"

@@ -9,16 +9,17 @@ import subprocess
 import pytest
 from harness import COMMAND_TIMEOUT_S, wait_until
 from known_issues import check_outcome
-from mount_support import PYTHON, kill_mount, mount_in_foreground, run_program, start_python
+from mount_support import (OPEN_OUTSIDE_QUOTA_SOURCE, PYTHON, kill_mount, mount_in_foreground, run_program,
+                           start_python)
 
-SCRIPT_PREFIX = """
+SCRIPT_PREFIX = OPEN_OUTSIDE_QUOTA_SOURCE + """
 import contextlib, fcntl, mmap, os, resource, sqlite3, sys
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 def exceed_quota(descriptor):
     os.pwrite(descriptor, b"n", 2 << 20)
 """
 STORE_SCRIPT = """
-descriptor = os.open(sys.argv[1], os.O_RDWR)
+descriptor = open_outside_quota(sys.argv[1], os.O_RDWR)
 mapping = mmap.mmap(descriptor, 8192)
 fcntl.lockf(descriptor, fcntl.LOCK_EX)
 mapping[:3] = b"new"
@@ -34,7 +35,7 @@ LOAD_SCRIPT = "print(mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)[0])"
 SQLITE_SCRIPT = """
 database = sqlite3.connect(sys.argv[1], isolation_level=None)
 database.executescript("pragma journal_mode=wal; pragma synchronous=full; create table steps(id)")
-descriptor = os.open(sys.argv[1] + "-shm", os.O_WRONLY)
+descriptor = open_outside_quota(sys.argv[1] + "-shm", os.O_WRONLY)
 for row_id in range(3):
     database.executescript(f"begin immediate; insert into steps values({row_id})")
     if row_id == 1:
@@ -118,7 +119,7 @@ database.executescript("pragma journal_mode=wal; create table steps as select 1 
 database.executescript("begin; insert into steps values(zeroblob(100000))")
 os.pwrite(os.open(sys.argv[1] + "-shm", os.O_WRONLY), b"new", 0)
 for suffix in ("-shm", "-wal"):
-    exceed_quota(os.open(sys.argv[1] + suffix, os.O_WRONLY))
+    exceed_quota(open_outside_quota(sys.argv[1] + suffix, os.O_WRONLY))
 os._exit(0)
 """
 QUERY_SCRIPT = "print(sqlite3.connect(sys.argv[1]).execute('select id from steps').fetchall())"
@@ -137,12 +138,12 @@ def test_database_of_a_killed_writer_opens(shared_cluster, store_directory, path
 
 def test_exit_by_sigbus_keeps_the_saved_bytes_of_other_files(shared_cluster, store_directory, path):
     path.write_bytes(b"o" * 8192)
-    report = """log_descriptor = os.open(sys.argv[1] + ".log", os.O_WRONLY | os.O_CREAT)
+    report = """log_descriptor = open_outside_quota(sys.argv[1] + ".log", os.O_WRONLY | os.O_CREAT)
     exceed_quota(log_descriptor)
     fcntl.lockf(descriptor, fcntl.LOCK_UN)"""
     assert run_script(STORE_SCRIPT.format(report=report), path).returncode == -signal.SIGBUS
     assert path.with_suffix(".log").read_bytes() == b""
-    assert list_flagged_names(shared_cluster, store_directory) == ["file.log"]
+    assert list_flagged_names(shared_cluster, store_directory) == ["file", "file.log"]
 
 
 # It waits for a line before the commit's unlock of the WAL write lock, which is byte 120 of the -shm file.

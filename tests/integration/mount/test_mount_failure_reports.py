@@ -11,11 +11,12 @@ from pathlib import Path
 import pytest
 from harness import COMMAND_TIMEOUT_S, Cluster, make_command, wait_until
 from kernel_reads import SUBMIT_LIBAIO_FSYNC
-from mount_support import (PYTHON, expect_error, is_mounted, libc, mount_in_foreground, requires_root,
-                           run_program, start_python, wait_for_blocked_request)
+from mount_support import (OPEN_OUTSIDE_QUOTA_SOURCE, PYTHON, expect_error, is_mounted, libc,
+                           mount_in_foreground, open_outside_quota, requires_root, run_program, start_python,
+                           wait_for_blocked_request)
 
 OLD_CONTENTS = b"o" * 4096
-SCRIPT_FUNCTIONS = """
+SCRIPT_FUNCTIONS = OPEN_OUTSIDE_QUOTA_SOURCE + """
 import errno, mmap, os, subprocess, sys
 def expect_failure(function, *arguments):
     try:
@@ -36,7 +37,7 @@ def wait_for_failure():
 """
 # Each script has overwritten the file's first bytes, and extended it past its quota.
 SCRIPT_PREFIX = SCRIPT_FUNCTIONS + """
-descriptor = os.open(sys.argv[1], os.O_RDWR)
+descriptor = open_outside_quota(sys.argv[1], os.O_RDWR)
 os.pwrite(descriptor, b"n" * 500_000, 4096)
 os.pwrite(descriptor, b"n" * 100, 0)
 """
@@ -63,7 +64,7 @@ expect_failure(os.fsync, descriptor)
 }
 # The kernel writes the store back through the handle of the idle process, which has mapped the file last.
 MAPPING_SCRIPT_PREFIX = SCRIPT_FUNCTIONS + """
-descriptor = os.open(sys.argv[1], os.O_RDWR)
+descriptor = open_outside_quota(sys.argv[1], os.O_RDWR)
 mapping = mmap.mmap(descriptor, 4096)
 idle_process = subprocess.Popen([sys.executable, "-uc", '''
 import mmap, os, sys
@@ -123,7 +124,7 @@ def test_reported_failure_keeps_the_saved_bytes(cluster: Cluster, mount_point: P
 
 @pytest.mark.parametrize("source, is_flagged", [
     ("expect_failure(os.fsync, descriptor); expect_failure(os.close, descriptor)", False),
-    ("import fcntl; expect_failure(fcntl.flock, descriptor, fcntl.LOCK_UN)", False),
+    ("import fcntl; expect_failure(fcntl.flock, descriptor, fcntl.LOCK_UN)", True),
     ("expect_failure(os.pwritev, descriptor, [b'n'], 0, os.RWF_DSYNC)", False),
     ("expect_failure(os.close, descriptor)", True),
     ("os._exit(0)", True),
@@ -137,7 +138,9 @@ def test_close_does_not_count_as_a_report(cluster, mount_point, source, is_flagg
 
 def run_uninspectable_writer(cluster: Cluster, mount_point: Path, source: str) -> bool:
     """Returns true if the file is flagged afterwards."""
-    cluster.mount().joinpath("limited/file").chmod(0o666)
+    root = cluster.mount()
+    for name in (".", "limited", "limited/file"):
+        (root / name).chmod(0o777)
     command = ["setpriv", "--bounding-set=-sys_ptrace", *make_command("mount", "--foreground", mount_point)]
     process = subprocess.Popen(command, env=cluster.environment)
     try:
@@ -172,7 +175,7 @@ def test_close_after_a_copy_to_an_inherited_descriptor_reports(cluster: Cluster,
     process = mount_in_foreground(cluster, mount_point)
     cluster.write_file("/source", b"n" * 500_000)
     run_program(PYTHON, "-c", SCRIPT_FUNCTIONS + """
-descriptor = os.open(sys.argv[1], os.O_RDWR)
+descriptor = open_outside_quota(sys.argv[1], os.O_RDWR)
 if os.fork() == 0:
     assert os.copy_file_range(os.open(sys.argv[2], os.O_RDONLY), descriptor, 500_000) == 500_000
     expect_failure(os.close, descriptor)
@@ -253,7 +256,7 @@ os.fsync(os.open(sys.argv[1], os.O_RDWR))
 @pytest.mark.parametrize("first_call", ["expect_failure(os.fsync, descriptor)", "wait_for_failure()"])
 def test_idle_descriptor_can_write_after_the_failed_save_of_another(cluster, first_call):
     run_program(PYTHON, "-c", SCRIPT_FUNCTIONS + f"""
-idle_descriptor, descriptor = (os.open(sys.argv[1], os.O_RDWR) for _ in range(2))
+idle_descriptor, descriptor = (open_outside_quota(sys.argv[1], os.O_RDWR) for _ in range(2))
 os.pwrite(descriptor, b"n" * 500_000, 4096)
 {first_call}
 assert os.write(idle_descriptor, b"n") == 1
@@ -309,8 +312,8 @@ def test_read_of_a_discarded_append_fails(start_cluster):
     cluster = start_cluster(storage_count=2, has_trash=True)
     root = cluster.mount()
     (root / "other").touch()
-    cluster.run("quota", "set", "ridge:/", "--bytes", "64M")
     descriptor = os.open(root / "log", os.O_RDWR | os.O_CREAT | os.O_APPEND)
+    cluster.run("quota", "set", "ridge:/", "--bytes", "64M")
     try:
         os.truncate(root / "other", 64 << 20)
         os.write(descriptor, b"record")

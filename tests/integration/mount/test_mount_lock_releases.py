@@ -42,10 +42,10 @@ def test_refused_flock_upgrade_saves_first(directories):
 
 def test_downgrade_takes_effect_although_its_save_fails(start_cluster):
     cluster = start_cluster(storage_count=1, has_trash=True)
-    cluster.run("quota", "set", "ridge:/", "--bytes", "100K")
     cluster.write_file("/file", b"saved")
     first, second = cluster.mount(), cluster.mount()
     holder = os.open(first / "file", os.O_RDWR)
+    cluster.run("quota", "set", "ridge:/", "--bytes", "100K")
     with open_descriptor(second / "file", os.O_RDONLY) as reader:
         fcntl.flock(holder, fcntl.LOCK_EX)
         os.write(holder, bytes(200_000))

@@ -17,8 +17,8 @@ from kernel_reads import (IOCB_CMD_PREAD, IORING_OP_READ, get_address, is_io_uri
                           read_with_sendfile, run_io_uring_request, run_libaio_request)
 from known_issues import check_outcome, mark_known_issue
 from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, KERNEL_VERSION, allocate_range,
-                           expect_error, mount_in_foreground, open_descriptor, pause_processes, start_python,
-                           wait_for_blocked_request)
+                           expect_error, mount_in_foreground, open_descriptor, open_outside_quota,
+                           pause_processes, start_python, wait_for_blocked_request)
 from test_mount_compound_open import read_request_counts
 
 pytestmark = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mmap with direct I/O needs Linux 6.6")
@@ -315,8 +315,8 @@ def test_failed_save_removes_its_bytes_from_the_pages(shared_cluster, directorie
     path.write_bytes(b"old")
     shared_cluster.run("quota", "set", f"ridge:/{directories[0].name}", "--bytes", "64K")
     with open_descriptor(path, os.O_RDONLY) as reader, mmap.mmap(reader, 3, prot=mmap.PROT_READ) as mapping:
-        with expect_error(errno.EDQUOT), open_descriptor(path, os.O_WRONLY) as writer:
-            os.write(writer, b"n" * (MIB // 2))
+        with expect_error(errno.EDQUOT), open(open_outside_quota(path, os.O_WRONLY), "wb") as writer:
+            os.write(writer.fileno(), b"n" * (MIB // 2))
             # It caches the page, unless the background save has already failed.
             with contextlib.suppress(OSError):
                 read_with_sendfile(reader)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster, wait_until
-from mount_support import PYTHON, expect_error, kill_mount, mount_in_foreground, open_descriptor, run_program
+from mount_support import expect_error, kill_mount, mount_in_foreground, open_descriptor, run_program
 
 MIB = 1 << 20
 LIMIT_BYTES = 10 * MIB
@@ -208,9 +208,9 @@ def test_unlinked_file_stays_in_its_tree_without_its_directory(shared_cluster: C
 def test_failed_save_does_not_extend_a_file_past_the_quota(start_cluster) -> None:
     cluster = start_cluster(storage_count=2)
     path = cluster.mount() / "file"
-    cluster.run("quota", "set", "ridge:/", "--bytes", LIMIT_BYTES)
-    source = "import os, sys; os.pwrite(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), b'x', 100 << 20)"
-    run_program(PYTHON, "-c", source, path)
+    with expect_error(errno.EDQUOT), open_descriptor(path, os.O_WRONLY | os.O_CREAT) as descriptor:
+        cluster.run("quota", "set", "ridge:/", "--bytes", LIMIT_BYTES)
+        os.pwrite(descriptor, b"x", 100 << 20)
     wait_until(lambda: cluster.run_json("lost", "list", exit_code=None), "the file is flagged")
     assert path.stat().st_size == 0
 

@@ -3,7 +3,6 @@
 import contextlib
 import sqlite3
 
-from known_issues import check_outcome, mark_known_issue
 from mount_support import PYTHON, run_program
 
 ROW_COUNT = 8
@@ -19,7 +18,6 @@ def open_database(path):
     return contextlib.closing(sqlite3.connect(path, isolation_level=None))
 
 
-@mark_known_issue("only an unlock reports the failed save of a partial checkpoint, and SQLite ignores that")
 def test_partial_checkpoint_above_the_quota_keeps_commits(shared_cluster, shared_mounts, store_directory):
     shared_cluster.run("quota", "set", f"ridge:{store_directory}", "--bytes", "1200K")
     path = shared_mounts[0] / store_directory[1:] / "database"
@@ -36,4 +34,4 @@ def test_partial_checkpoint_above_the_quota_keeps_commits(shared_cluster, shared
         shared_cluster.run("quota", "remove", f"ridge:{store_directory}")
         run_program(PYTHON, "-c", CHECKPOINT_SCRIPT, path, "truncate")
     with open_database(path) as database:
-        check_outcome(database.execute("select count(*) from steps").fetchone(), (ROW_COUNT,))
+        assert database.execute("select count(*) from steps").fetchone() == (ROW_COUNT,)

@@ -1,0 +1,58 @@
+"""A write that does not fit a quota fails itself, and the earlier writes are kept."""
+
+import contextlib
+import errno
+import os
+import time
+
+import pytest
+from mount_support import expect_error
+
+LIMIT_BYTES = 1 << 20
+BLOCK = b"n" * 30_000
+
+
+@pytest.fixture
+def path(shared_cluster, directories):
+    shared_cluster.run("quota", "set", directories[0], "--bytes", LIMIT_BYTES)
+    path = directories[0] / "file"
+    path.write_bytes(b"old")
+    return path
+
+
+@contextlib.contextmanager
+def open_for_writing(path, flags=0):
+    """Ignores the result of the close."""
+    descriptor = os.open(path, os.O_WRONLY | flags)
+    try:
+        yield descriptor
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+
+
+@pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["offset", "append"])
+@pytest.mark.parametrize("competitor", ["none", "same mount", "other mount"])
+def test_successful_writes_are_saved(shared_cluster, directories, path, flags, competitor):
+    path.write_bytes(b"")
+    written_bytes = 0
+    with open_for_writing(path, flags) as descriptor:
+        if competitor != "none":
+            (directories[competitor == "other mount"] / "filler").write_bytes(bytes(LIMIT_BYTES - 100_000))
+        if competitor == "other mount":
+            time.sleep(1.1)  # Longer than kRoomLifetime.
+        with expect_error(errno.EDQUOT):
+            while written_bytes <= LIMIT_BYTES:
+                written_bytes += os.write(descriptor, BLOCK)
+    room_bytes = LIMIT_BYTES if competitor == "none" else 100_000
+    assert written_bytes == room_bytes - room_bytes % len(BLOCK)
+    assert (directories[1] / "file").read_bytes() == b"n" * written_bytes
+    assert "failed_save" not in shared_cluster.get_layout(f"/{directories[0].name}/file")
+
+
+def test_refused_extension_keeps_an_overwrite(directories, path):
+    with open_for_writing(path) as descriptor:
+        os.write(descriptor, b"new")
+        with expect_error(errno.EDQUOT):
+            os.pwrite(descriptor, b"x", LIMIT_BYTES)
+    assert (directories[1] / "file").read_bytes() == b"new"
