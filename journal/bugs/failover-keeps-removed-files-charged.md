@@ -7,7 +7,6 @@
 **Cause.** Until every session had reported to the new leader, each file counted as open at its removal.
 
 **Fix.** The charge depends only on the stored and reported opens. The deletion of the file still waits for all reports.
+So a close ends the charge by itself, and a new leader ends that of each removed file without a stored open.
 
-**Test.** `test_removal_after_a_failover_frees_the_quota_beside_a_dead_mount`.
-
-**Remains.** A file that was open at its removal, or shortly before the failover, can still count until the dead session expires.
+**Test.** `test_removal_after_a_failover_frees_the_quota_beside_a_dead_mount`, `QuotaOrphansAfterFailover`.

@@ -10,4 +10,4 @@
 
 **Test.** `test_restored_directory_needs_room_for_its_attributes`.
 
-**Remains.** A move of such a directory has the same fault (`test_moved_directory_needs_room_for_its_attributes`, expected to fail).
+**Moves.** A move into a tree had the same fault. It now reads the directory's charged bytes, with one more request (`test_moved_directory_needs_room_for_its_attributes`).

@@ -287,7 +287,7 @@ void FileWriter::queue_flag(FailedSave failed_save) {
   if (failed_save <= unreported_.queued_flag) return;
   const FailedSave earlier_flag = std::exchange(unreported_.queued_flag, failed_save);
   const Error error = add_context(last_failure_, fmt::format("inode {}", inode_id_));
-  spdlog::error("{}; no write, sync or unlock has reported this, so the file is flagged", error.message);
+  spdlog::error("{}; no write or sync has reported this, so the file is flagged", error.message);
   if (!context_.unreported_failure) context_.unreported_failure = error;
   FlagFailedSaveRequest request{make_header(unreported_.credentials), inode_id_, FailedSave::kWrites,
                                 unreported_.generation};

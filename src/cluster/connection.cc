@@ -7,6 +7,7 @@
 #include "cluster/rate_limiter.h"
 #include "cluster/reachability_reporter.h"
 #include "cluster/running_clock.h"
+#include "protocol/close_wait.h"
 #include "protocol/lease_messages.h"
 #include "protocol/mirror_messages.h"
 #include "protocol/namespace_messages.h"
@@ -83,6 +84,7 @@ class ClusterConnection::Implementation {
     const auto get_remaining_time = [&] { return end_time - clock_.get_running_time(); };
     std::optional<Address> silent_leader;
     std::optional<Error> busy_error;  // Of the last attempt, if the leader was working on it.
+    bool is_waiting_for_closes = false;
     const auto make_timeout_error = [&](const Error& cause) {
       return make_error(ErrorCode::kTimeout, "metadata shard {} gave no result within {} s: {}", shard_id,
                         to_seconds(timeout), cause.message);
@@ -125,6 +127,8 @@ class ClusterConnection::Implementation {
         locator.forget_leader(leader);
       else if (!reply.has_error_code(ErrorCode::kBusy))
         co_return std::move(reply);
+      if (is_close_wait_error(reply.error()) && !std::exchange(is_waiting_for_closes, true))
+        end_time += kMaxCloseReportWait;
       if (get_remaining_time() <= 0s) co_return make_timeout_error(reply.error());
       busy_error.reset();
       if (reply.has_error_code(ErrorCode::kBusy) || reply.has_error_code(ErrorCode::kTimeout))

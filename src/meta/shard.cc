@@ -12,6 +12,7 @@
 #include "meta/records.h"
 #include "meta/request_scheduler.h"
 #include "meta/session_table.h"
+#include "protocol/close_wait.h"
 #include "replica/consistency_monitor.h"
 
 namespace ridge {
@@ -175,6 +176,8 @@ Task<std::optional<Result<std::string>>> Shard::run_encoded(const Identity& iden
         precondition = (co_await with_timeout(kMaxQuotaWait, quotas_->satisfy_demand(header, *demand)))
                            .value_or(Status());
       if (demand && precondition.has_error_code(ErrorCode::kQuotaExceeded)) continue;
+      if (demand && !precondition && is_close_wait_error(precondition.error()))
+        co_return precondition.error();
       co_return result;
     }
     quotas_->get_demands().remove_request(header);

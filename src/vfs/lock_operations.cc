@@ -56,6 +56,8 @@ Task<> unlock_in_background(LockTable& locks, InodeId inode_id, FileLock lock) {
 // Returns the file's failed save instead of the error `status`, if there is one and the caller is waiting.
 Task<Status> report_save_failure(const Request& request, OpenFile& file, Status status) {
   if (!status) co_await request.get_context().page_cache.wait_for_discarded_pages(file.get_inode_id());
+  // Programs ignore the result of an unlock.
+  if (!status) file.flag_unreported_failure();
   if (!status && !request.is_abandoned()) RIDGE_CO_TRY(file.report_failure());
   co_return status;
 }

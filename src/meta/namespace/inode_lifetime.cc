@@ -56,13 +56,13 @@ void end_orphan_charge(Shard& shard, InodeId inode_id) {
   shard.get_inodes().store_layout(*transaction, *inode);
 }
 
-// The same for those of `inode_ids` that only expired sessions have open.
+// The same for those of `inode_ids` that no live session is known to have open.
 Task<> end_retained_charges(Shard& shard, const InodeLifetime& lifetime, std::vector<InodeId> inode_ids) {
   for (const InodeId inode_id : inode_ids) {
     // It starts by yielding, because the caller has a transaction.
     co_await yield_now();
     co_await shard.get_leadership().wait_for_capacity();
-    if (lifetime.is_orphan(inode_id) && !lifetime.may_be_open_in_live_session(inode_id))
+    if (lifetime.is_orphan(inode_id) && !lifetime.has_known_live_open(inode_id))
       end_orphan_charge(shard, inode_id);
   }
 }
@@ -134,6 +134,8 @@ InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_loc
         record_open(session_id, inode_id, *last_use_time);
         shard_.get_leases().get_contents().add_page_lease(inode_id, session_id);
       });
+  if (!unreported_session_ids_.empty())
+    tasks_.spawn(end_retained_charges(shard_, *this, {orphan_ids_.begin(), orphan_ids_.end()}));
   tasks_.spawn(reclaim_orphans());
   tasks_.spawn(end_retentions());
 }
@@ -189,7 +191,7 @@ void InodeLifetime::record_close(const ReportCloseRequest& request) {
   const auto has_closed = [&](SessionId id) {
     return reported_closes_.has_open(request.inode_id, id) || is_expired(id);
   };
-  if (!orphan_ids_.contains(request.inode_id) || !unreported_session_ids_.empty() ||
+  if (!orphan_ids_.contains(request.inode_id) ||
       !std::ranges::all_of(shard_.get_opens().list_sessions(request.inode_id), has_closed))
     return;
   // The file is deleted only after the next keep-alives, but its quota is free now.
@@ -285,6 +287,8 @@ std::vector<InodeId> InodeLifetime::list_charged_orphans(const Caller& caller, S
 void InodeLifetime::release_opens_before(SessionId session_id, TimePoint end_time) {
   OpenTable& opens = shard_.get_opens();
   auto& open_times = open_times_[session_id];
+  unreported_session_ids_.erase(session_id);
+  std::vector<InodeId> kept_orphan_ids;
   absl::erase_if(open_times, [&](const auto& entry) {
     const auto& [inode_id, open_time] = entry;
     if (open_time >= end_time) return false;
@@ -300,11 +304,15 @@ void InodeLifetime::release_opens_before(SessionId session_id, TimePoint end_tim
     if (opens.is_open(inode_id)) shard_.get_file_reads().record_read(inode_id, session_id);
     reported_closes_.erase_open(inode_id, session_id);
     orphan_holders_.erase_open(inode_id, session_id);
-    if (orphan_ids_.contains(inode_id) && !opens.is_open(inode_id)) candidate_ids_.insert(inode_id);
+    if (!orphan_ids_.contains(inode_id)) return true;
+    if (!opens.is_open(inode_id)) candidate_ids_.insert(inode_id);
+    if (may_be_open(inode_id) && are_orphans_charged()) kept_orphan_ids.push_back(inode_id);
     return true;
   });
   if (open_times.empty()) open_times_.erase(session_id);
-  unreported_session_ids_.erase(session_id);
+  // Their deletion can wait for a dead client.
+  std::ranges::sort(kept_orphan_ids);
+  if (!kept_orphan_ids.empty()) tasks_.spawn(end_retained_charges(shard_, *this, std::move(kept_orphan_ids)));
   if (!candidate_ids_.empty()) candidates_changed_.notify_all();
 }
 

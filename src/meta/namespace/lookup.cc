@@ -1,3 +1,4 @@
+#include "base/format_version.h"
 #include "meta/intent_locks.h"
 #include "meta/leases/range_lease_service.h"
 #include "meta/lifecycle/lifecycle_index.h"
@@ -18,6 +19,11 @@ bool can_lease_directory(Shard& shard, const Caller& caller, const Inode& direct
     return false;
   // A prepared transaction has already recalled the leases.
   return check_entries_unlocked(shard, directory.id) || !shard.get_intent_locks().take_wait_request();
+}
+
+// True for a removed file that quotas no longer count, because it was closed.
+bool has_ended_charge(const Inode& inode) {
+  return inode.links.empty() && !inode.is_linkable && inode.size_at_unlink > 0;
 }
 
 std::optional<LeaseGrant> lease_inode(Shard& shard, RequestContext& context, const Inode& inode,
@@ -42,7 +48,7 @@ std::optional<LeaseGrant> lease_inode(Shard& shard, RequestContext& context, con
 
 Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, RequestContext& context,
                                  InodeId inode_id, OpenOptions open, uint64_t last_lock_sequence) {
-  RIDGE_ASSIGN(const Inode inode, load_unlocked_inode(services.shard, context.transaction, inode_id));
+  RIDGE_ASSIGN(Inode inode, load_unlocked_inode(services.shard, context.transaction, inode_id));
   if ((open.should_watch_owner || open.has_kernel_cache) && needs_owner_watch(inode.type))
     services.shard.get_leases().get_owner_watches().add_watch(inode_id, context.session_id);
   const bool has_contents = inode.type == FileType::kRegular && services.shard.get_inodes().check_file(inode);
@@ -52,9 +58,10 @@ Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, 
   // Other shards read only owners and parents, possibly for the transaction that holds the lock.
   if (context.session_id != SessionId{})
     RIDGE_TRY(check_directory_attributes(services.shard, inode, last_lock_sequence));
-  // Repeated stat(2) calls must not keep a file from expiring.
+  // Repeated stat(2) calls must not keep a file from expiring. An open under a lease would restore no charge.
   const bool allows_open =
-      open.is_use() || !services.shard.get_lifecycle().get_uses().is_awaiting_expiry(inode_id);
+      !services.lifetime.is_orphan(inode_id) &&
+      (open.is_use() || !services.shard.get_lifecycle().get_uses().is_awaiting_expiry(inode_id));
   if (!allows_open && open.access != 0) open.should_lease = false;
   const std::optional<LeaseGrant> lease = lease_inode(services.shard, context, inode, open, allows_open);
   if (lease && allows_open && has_contents && check_access(context.caller, inode, kReadAccess)) {
@@ -62,6 +69,7 @@ Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, 
     services.lifetime.record_lease(context, inode_id);
     open.access |= kReadAccess;
   }
+  if (restore_charge(inode, open)) services.shard.get_inodes().store_layout(context.transaction, inode);
   InodeReply reply = open_inode(services, context, inode, open);
   if (lease && reply.layout && (open.access & kReadAccess) != 0 && open.chunk_limit == 0)
     reply.chunks = services.files.list_chunks(context.transaction, inode, 1);
@@ -86,9 +94,16 @@ Status check_open(Namespace& services, RequestContext& context, const Inode& ino
     return make_error(ErrorCode::kIsDirectory, "inode {} is a directory", inode.id);
   }
   RIDGE_TRY(check_access(context.caller, inode, open.access));
-  if (open.should_keep_open && inode.type == FileType::kRegular)
-    return services.lifetime.register_session(context);
-  return {};
+  if (!open.should_keep_open || inode.type != FileType::kRegular) return {};
+  if (has_ended_charge(inode))
+    RIDGE_TRY(services.shard.get_quotas().check_uncharged_bytes(context.transaction, inode));
+  return services.lifetime.register_session(context);
+}
+
+bool restore_charge(Inode& inode, const OpenOptions& open) {
+  if (!open.should_keep_open || !has_ended_charge(inode)) return false;
+  inode.size_at_unlink = 0;
+  return true;
 }
 
 InodeReply open_inode(Namespace& services, RequestContext& context, const Inode& inode,
@@ -116,9 +131,14 @@ InodeReply open_inode(Namespace& services, RequestContext& context, const Inode&
       reply.lookup_capability = capabilities.issue_lookup_capability(holder, inode.id);
   }
   if (open.access != 0) reply.layout = redact_layout(context.caller, inode.contents.layout);
-  reply.is_at_quota =
-      (open.access & kWriteAccess) != 0 &&
-      services.shard.get_quotas().is_known_to_lack_room(context.transaction, inode, kMinQuotaRoomBytes);
+  if ((open.access & kWriteAccess) != 0 ||
+      (open.should_report_quota_room && check_content_access(context.caller, inode, kWriteAccess))) {
+    QuotaEnforcer& quotas = services.shard.get_quotas();
+    if (is_feature_enabled(Feature::kFormatVersion6, services.shard.get_map().format_version))
+      reply.quota_room_bytes = quotas.get_reserved_room(context.transaction, inode);
+    else
+      reply.is_at_quota = quotas.is_known_to_lack_room(context.transaction, inode, kMinQuotaRoomBytes);
+  }
   if ((open.access & kReadAccess) != 0 && open.chunk_limit > 0) {
     reply.chunks = services.files.list_chunks(context.transaction, inode, open.chunk_limit);
   }

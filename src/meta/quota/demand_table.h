@@ -13,10 +13,10 @@ namespace ridge {
 class DemandTable {
  public:
   // The request counts until remove_request() or `end_time`. A further call replaces `end_time`.
-  void add_request(const RequestHeader& header, TimePoint end_time);
+  // Returns the time of the first call.
+  TimePoint add_request(const RequestHeader& header, TimePoint end_time);
   void remove_request(const RequestHeader& header) {
-    if (!end_times_.empty() && end_times_.erase({header.session_id, header.sequence}) > 0)
-      changed_.notify_all();
+    if (!periods_.empty() && periods_.erase({header.session_id, header.sequence}) > 0) changed_.notify_all();
   }
   // Waits for the requests that the table has now, at most until `deadline`.
   Task<> wait_for_requests(TimePoint deadline);
@@ -24,7 +24,12 @@ class DemandTable {
  private:
   using RequestKey = std::pair<SessionId, uint64_t>;
 
-  absl::btree_map<RequestKey, TimePoint> end_times_;
+  struct Period {
+    TimePoint start_time = get_time();
+    TimePoint end_time;
+  };
+
+  absl::btree_map<RequestKey, Period> periods_;
   size_t cleanup_size_ = 0;  // The size at which the expired requests are erased.
   Condition changed_;
 };

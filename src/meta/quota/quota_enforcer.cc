@@ -1,10 +1,12 @@
 #include "meta/quota/quota_enforcer.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/numeric/int128.h>
 
 #include "base/simulation_hooks.h"
 #include "meta/quota/reservation_poller.h"
 #include "meta/records.h"
+#include "protocol/close_wait.h"
 
 namespace ridge {
 namespace {
@@ -14,9 +16,6 @@ constexpr std::array kMembers = {&Usage::byte_count, &Usage::file_count, &Usage:
 constexpr Duration kMinReservationTime = 300ms;
 // A prepared removal may be about to free space. But it may also belong to the rename that caused the poll.
 constexpr Duration kMaxPreparedChangeWait = 100ms;
-// A client reports a close within two keep-alives, after the recall of its lease.
-constexpr Duration kMaxCloseReportWait = 2 * kKeepAliveInterval + 2s;
-constexpr Duration kMaxClosePollInterval = 500ms;
 
 // Also includes the charged extended attributes.
 uint64_t get_orphan_bytes(Usage usage) {
@@ -174,6 +173,30 @@ bool QuotaEnforcer::is_known_to_lack_room(Transaction& transaction, const Inode&
   return tree_ids != nullptr && std::ranges::any_of(TreeList(*tree_ids), lacks_room, make_tree_key);
 }
 
+std::optional<uint64_t> QuotaEnforcer::get_reserved_room(Transaction& transaction, const Inode& inode) {
+  std::optional<uint64_t> room_bytes;
+  const auto apply_quota = [&](QuotaKey key) {
+    const Usage* limit = tracker_.find_limit(key);
+    if (limit == nullptr) return;
+    const Usage usage = get_own_usage(transaction, key).get_saturated_counts();
+    const Usage room = get_maximum(get_granted(reservations_[key]), usage) - usage;
+    if (limit->byte_count != 0) room_bytes = std::min(room_bytes.value_or(UINT64_MAX), room.byte_count);
+    if (limit->stored_bytes == 0) return;
+    // It is large, so that neither rounding nor the size of a nosync mirror changes the ratio.
+    constexpr uint64_t kSampleBytes = uint64_t{1} << 50;
+    const uint64_t stored_bytes = get_content_usage(inode.contents.layout.mirrors, kSampleBytes).stored_bytes;
+    const absl::uint128 file_bytes =
+        absl::uint128(room.stored_bytes) * kSampleBytes / std::max(stored_bytes, kSampleBytes);
+    room_bytes = std::min(room_bytes.value_or(UINT64_MAX), absl::Uint128Low64(file_bytes));
+  };
+  std::ranges::for_each(list_owner_keys(inode), apply_quota);
+  if (tracker_.get_table().quotas.empty() || get_parent_id(inode) == InodeId{}) return room_bytes;
+  const TreeList* tree_ids = shard_.get_inodes().get_ledger().find_trees(transaction, get_parent_id(inode));
+  if (tree_ids == nullptr) return 0;
+  std::ranges::for_each(TreeList(*tree_ids), apply_quota, make_tree_key);
+  return room_bytes;
+}
+
 Task<Result<GetReservationRequest::Reply>> QuotaEnforcer::get_reservation(const Identity& /*identity*/,
                                                                           GetReservationRequest request) {
   RIDGE_CO_TRY(co_await tracker_.refresh_table(request.table_version));
@@ -238,24 +261,22 @@ Task<Status> QuotaEnforcer::reserve_growth(QuotaKey key, Usage limit, Usage grow
 }
 
 Task<Status> QuotaEnforcer::satisfy_demand(const RequestHeader& header, Demand demand) {
-  demands_.add_request(header, TimePoint::max());
+  const TimePoint start_time = demands_.add_request(header, TimePoint::max());
   const absl::Cleanup set_end_time = [&] { demands_.add_request(header, get_time() + kMinReservationTime); };
   if (demand.directory_id != InodeId{}) {
     RIDGE_CO_TRY(co_await tracker_.resolve_directories({demand.directory_id}));
     co_return {};
   }
-  const TimePoint deadline = get_time() + kMaxCloseReportWait;
-  for (Backoff backoff(20ms, kMaxClosePollInterval);; co_await backoff.wait()) {
-    const Status status = co_await reserve_demand(demand);
-    if (!status.has_error_code(ErrorCode::kQuotaExceeded) || !may_gain_room_from_closes(demand))
-      co_return status;
-    Reservation& reservation = reservations_[demand.key];
-    if (!reservation.close_wait_start_time) reservation.close_wait_start_time = get_time();
-    if (get_time() < std::min(deadline, *reservation.close_wait_start_time + kMaxCloseReportWait)) continue;
-    // The next growth polls, so that later files with the same totals are not taken for these.
-    reservation.granted = {};
+  const Status status = co_await reserve_demand(demand);
+  if (!status.has_error_code(ErrorCode::kQuotaExceeded) || !may_gain_room_from_closes(demand))
     co_return status;
-  }
+  Reservation& reservation = reservations_[demand.key];
+  if (!reservation.close_wait_start_time) reservation.close_wait_start_time = get_time();
+  if (get_time() < std::min(start_time, *reservation.close_wait_start_time) + kMaxCloseReportWait)
+    co_return make_close_wait_error();
+  // The next growth polls, so that later files with the same totals are not taken for these.
+  reservation.granted = {};
+  co_return status;
 }
 
 bool QuotaEnforcer::may_gain_room_from_closes(const Demand& demand) {

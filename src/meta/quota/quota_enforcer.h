@@ -47,9 +47,11 @@ class QuotaEnforcer {
   Status check_uncharged_bytes(Transaction& transaction, const Inode& inode);
   // True if the last known usage of a quota of the file leaves no room for `byte_count`. It asks no shard.
   bool is_known_to_lack_room(Transaction& transaction, const Inode& inode, uint64_t byte_count);
+  // Returns InodeReply::quota_room_bytes, which is zero while the file's trees are unknown. It asks no shard.
+  std::optional<uint64_t> get_reserved_room(Transaction& transaction, const Inode& inode);
   std::optional<Demand> take_demand() { return std::exchange(demand_, std::nullopt); }
   // Returns kQuotaExceeded only if the usage that the shards reported after the call leaves no room. If
-  // files without a name take that room, it first waits for the reports that may close them.
+  // files without a name take that room, it first returns make_close_wait_error().
   // The request of `header` enters get_demands().
   Task<Status> satisfy_demand(const RequestHeader& header, Demand demand);
 

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster
-from known_issues import check_outcome, mark_known_issue
 from mount_support import kill_mount, mount_in_foreground, open_descriptor
 
 LIMIT_BYTES = 1 << 20
@@ -70,7 +69,6 @@ def test_trash_keeps_a_sparse_file_with_a_nosync_mirror(
     assert cluster.get_layout("/sparse")["size"] == (1 << 30 if is_mirror_current else 3)
 
 
-@mark_known_issue("a directory move checks only the usage below the directory")
 def test_moved_directory_needs_room_for_its_attributes(start_cluster) -> None:
     cluster = start_cluster(storage_count=2)
     root = cluster.mount()
@@ -82,7 +80,6 @@ def test_moved_directory_needs_room_for_its_attributes(start_cluster) -> None:
         (root / "directory").rename(root / "tree" / "directory")
 
 
-@mark_known_issue("the open of a removed file does not restore its charge", is_deterministic=False)
 def test_reopened_removed_file_counts_towards_a_quota(start_cluster) -> None:
     cluster = start_cluster(storage_count=2)
     path = cluster.mount() / "file"
@@ -92,4 +89,4 @@ def test_reopened_removed_file_counts_towards_a_quota(start_cluster) -> None:
         path.unlink()
         # On a slow host the file is deleted first.
         with contextlib.suppress(OSError), open(f"/proc/self/fd/{descriptor}", "rb"):
-            check_outcome(get_used_bytes(cluster), LIMIT_BYTES)
+            assert get_used_bytes(cluster) == LIMIT_BYTES

@@ -82,7 +82,8 @@ SIMULATION_TEST_F(QuotaOrphansAfterFailover, CloseEndsTheChargeAndAnOpenRestores
 SIMULATION_TEST_F(QuotaOrphansAfterFailover, OpenNeedsRoomForTheCharge) {
   co_await close_orphan_beside_dead_client();
   CO_ASSERT_OK(co_await names->set_attributes(kRoot, empty_id, {.size = 1}));
-  EXPECT_TRUE((co_await names->get_inode(kRoot, removed_id, kOpen)).has_error_code(ErrorCode::kQuotaExceeded));
+  EXPECT_TRUE(
+      (co_await names->get_inode(kRoot, removed_id, kOpen)).has_error_code(ErrorCode::kQuotaExceeded));
 }
 
 }  // namespace
