@@ -12,7 +12,7 @@ import pytest
 from harness import COMMAND_TIMEOUT_S, Cluster, make_command, wait_until
 from kernel_reads import SUBMIT_LIBAIO_FSYNC
 from mount_support import (OPEN_OUTSIDE_QUOTA_SOURCE, PYTHON, expect_error, is_mounted, libc,
-                           mount_in_foreground, open_outside_quota, requires_root, run_program, start_python,
+                           mount_in_foreground, requires_root, run_program, start_python,
                            wait_for_blocked_request)
 
 OLD_CONTENTS = b"o" * 4096
