@@ -27,7 +27,8 @@ struct QuotaOrphans : NamespaceFixture {
   Task<Result<InodeReply>> grow_with_short_timeout() {
     ConnectionOptions options = cluster->get_connection_options({.role = Role::kAdmin});
     options.shard_timeout = 2s;
-    TestClient writer((co_await ClusterConnection::connect(options)).value());
+    RIDGE_CO_ASSIGN(auto connection, co_await ClusterConnection::connect(options));
+    TestClient writer(std::move(connection));
     co_return co_await writer.names.set_attributes(kRoot, empty_id, {.size = kLimitBytes});
   }
 
@@ -39,7 +40,8 @@ struct QuotaOrphans : NamespaceFixture {
   Task<uint64_t> get_used_bytes() {
     const auto report =
         co_await client->caller.call_read(get_shard_id(kRootInode), GetQuotaRequest{.tree_id = kRootInode});
-    co_return report.value().usage.byte_count;
+    EXPECT_OK(report);
+    co_return report ? report->usage.byte_count : UINT64_MAX;
   }
 
   InodeId removed_id{};
