@@ -133,7 +133,8 @@ Result<MetaNodeOptions> make_meta_node_options(const NodeConfig& config) {
                          .data_directory = config.data_directory,
                          .root = config.root,
                          .cache_bytes = config.meta_cache_bytes,
-                         .files = config.files};
+                         .files = config.files,
+                         .has_default_name = config.node.name.empty()};
 }
 
 Result<StorageServerOptions> make_storage_server_options(const NodeConfig& config) {

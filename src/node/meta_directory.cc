@@ -87,10 +87,9 @@ Task<Result<MetaIdentity>> join_cluster(const MetaNodeOptions& options, const Me
   RIDGE_CO_TRY(co_await listen_for_thread(options.node, 0));
   TaskGroup tasks;
   tasks.spawn(announce_lost_log(options, 0));
-  spdlog::info("{} is empty, so {} joins the running cluster as a new node", options.data_directory,
-               options.node.name);
+  spdlog::info("{} is empty, so the node joins the running cluster as a new node", options.data_directory);
   RIDGE_CO_ASSIGN(const auto connection, co_await connect_as_server(options.node));
-  const RegisterMetaNodeRequest request{.name = options.node.name,
+  const RegisterMetaNodeRequest request{.name = select_node_name(options, *connection->get_map(), {}),
                                         .address = options.node.address,
                                         .join_nonce = get_runtime().get_random()() | 1,
                                         .max_format_version = options.node.transport.max_format_version,
@@ -170,6 +169,25 @@ Task<Result<MetaDirectory>> open_meta_directory(const MetaNodeOptions& options) 
     if (!directory.has_error_code(ErrorCode::kConflict)) co_return directory;
     spdlog::warn("{}", directory.error().message);
   }
+}
+
+std::string select_node_name(const MetaNodeOptions& options, const ClusterMap& map, MetaNodeId node_id) {
+  if (!options.has_default_name) return options.node.name;
+  for (const MetaNodeInfo& node : map.meta_nodes) {
+    if (!node.is_removed && node.address == options.node.address) return node.name;
+  }
+  if (const MetaNodeInfo* self = find_meta_node(map, node_id)) return self->name;
+  // A new host takes over the name of a node that is no longer listed, and thereby replaces it.
+  const auto is_name_reserved = [&](const std::string& name) {
+    return std::ranges::any_of(map.meta_nodes, [&](const MetaNodeInfo& node) {
+      return node.name == name && !node.is_removed &&
+             (name != options.node.name || std::ranges::count(options.node.meta_addresses, node.address) > 0);
+    });
+  };
+  std::string name = options.node.name;
+  for (size_t index = options.node.meta_addresses.size(); is_name_reserved(name); ++index)
+    name = fmt::format("meta-{}", index);
+  return name;
 }
 
 Task<> announce_lost_log(const MetaNodeOptions& options, uint32_t thread_index) {

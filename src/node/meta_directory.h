@@ -38,6 +38,10 @@ Task<Status> format_meta_directory(const MetaNodeOptions& options, ClusterFormat
 // registers with the running cluster for a new id.
 Task<Result<MetaDirectory>> open_meta_directory(const MetaNodeOptions& options);
 
+// Returns the name under which the node registers. A default name changes when an earlier entry is removed
+// from `meta`, so the name in `map` takes precedence over it. `node_id` is zero for an empty directory.
+std::string select_node_name(const MetaNodeOptions& options, const ClusterMap& map, MetaNodeId node_id);
+
 // Runs serve_without_log() at the thread's address.
 Task<> announce_lost_log(const MetaNodeOptions& options, uint32_t thread_index);
 

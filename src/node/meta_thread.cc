@@ -98,6 +98,11 @@ class MetaThread {
            is_feature_enabled(Feature::kFormatVersion6, connection_->get_map()->format_version);
   }
 
+  std::string get_node_name() const {
+    return connection_ ? select_node_name(options_, *connection_->get_map(), identity_.node_id)
+                       : options_.node.name;
+  }
+
   // Until then, the map may be that of a restored cluster, which has given this node's id to another node.
   bool is_registered() const {
     const MetaNodeInfo* self = find_meta_node(*connection_->get_map(), identity_.node_id);
@@ -201,7 +206,7 @@ class MetaThread {
   }
 
   Task<Status> register_node() {
-    const RegisterMetaNodeRequest request{.name = options_.node.name,
+    const RegisterMetaNodeRequest request{.name = get_node_name(),
                                           .address = address_,
                                           .id = identity_.node_id,
                                           .max_format_version = options_.node.transport.max_format_version,
@@ -289,7 +294,7 @@ class MetaThread {
         .groups = replica_host_->get_status(),
         .served_shards = {served_shards_.begin(), served_shards_.end()},
         .map_epoch = connection_ ? connection_->get_map()->epoch : 0,
-        .name = options_.node.name,
+        .name = get_node_name(),
         .thread_count = identity_.thread_count,
         .disk_state = disk_monitor_ ? disk_monitor_->get_state() : MetaDiskState::kNormal};
   }

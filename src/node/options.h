@@ -34,6 +34,8 @@ struct MetaNodeOptions {
   ReplicaHostOptions replica;  // The node sets `log_directory` and `self`.
   ShardOptions shard;
   FileOptions files;
+  // No name is configured, so `node.name` is that of the node's index in `node.meta_addresses`.
+  bool has_default_name = false;
 };
 
 struct StorageServerOptions {

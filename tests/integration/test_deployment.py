@@ -10,7 +10,6 @@ from pathlib import Path
 
 import pytest
 from harness import COMMAND_TIMEOUT_S, Cluster, run_ridge, wait_until
-from known_issues import check_outcome, mark_known_issue
 
 
 def test_rolling_restart_keeps_files_available(start_cluster: Callable[..., Cluster]) -> None:
@@ -114,7 +113,6 @@ def test_start_errors_name_their_cause(start_cluster: Callable[..., Cluster], tm
     check_error(meta, directory, b"has format version 99")
 
 
-@mark_known_issue("the removal of an entry of `meta` changes the default names of the later nodes")
 @pytest.mark.parametrize("has_empty_disk", [False, True])
 def test_default_names_survive_the_removal_of_a_meta_entry(start_cluster, tmp_path, has_empty_disk):
     cluster = start_cluster(storage_count=1, meta_count=4, has_trash=True)
@@ -132,7 +130,7 @@ def test_default_names_survive_the_removal_of_a_meta_entry(start_cluster, tmp_pa
                                     "--data", cluster.directory / name, stderr=log)
         wait_until(lambda: process.poll() is not None or " serves " in log_path.read_text(),
                    f"{name} has exited or registered")
-        check_outcome(process.poll(), None)
+        assert process.poll() is None
         cluster.run("metadata", "wait")
         nodes = cluster.run_json("metadata", "list")
         assert {node["name"]: node["address"] for node in nodes if node["state"] != "removed"} == addresses
