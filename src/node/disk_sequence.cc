@@ -128,6 +128,7 @@ Task<Status> DiskSequence::confirm_logs(std::vector<SavedLog> saved_logs) {
   for (const WitnessAddress& witness : record_.witnesses)
     calls.push_back(call_witness(witness, make_request(record_.sequence)));
   std::vector<std::string> silent_addresses;
+  size_t primary_reply_count = 0;
   absl::btree_map<ShardId, uint64_t> incarnations;
   const std::vector<Result<Reply>> replies = co_await when_all(std::move(calls));
   for (size_t index = 0; index < replies.size(); ++index) {
@@ -135,6 +136,8 @@ Task<Status> DiskSequence::confirm_logs(std::vector<SavedLog> saved_logs) {
       silent_addresses.push_back(format_address(record_.witnesses[index].address));
       continue;
     }
+    primary_reply_count +=
+        std::ranges::count(record_.primary_witness_ids, record_.witnesses[index].target_id);
     for (const auto& [shard_id, incarnation] : replies[index]->incarnations)
       incarnations[shard_id] = std::max(incarnations[shard_id], incarnation);
   }
@@ -143,7 +146,10 @@ Task<Status> DiskSequence::confirm_logs(std::vector<SavedLog> saved_logs) {
     co_return make_error(ErrorCode::kConflict, "its disk is old: {} has sequence {}, but a witness has {}",
                          path_, record_.sequence, witnessed_sequence_);
   }
-  if (2 * silent_addresses.size() >= replies.size() && !RIDGE_IS_BUG_PLANTED("witness-minority-suffices")) {
+  // The failed witnesses may have been dead for long, so they must not outvote the others.
+  const bool has_majority = 2 * silent_addresses.size() < replies.size() ||
+                            2 * primary_reply_count > record_.primary_witness_ids.size();
+  if (!has_majority && !RIDGE_IS_BUG_PLANTED("witness-minority-suffices")) {
     co_return make_error(ErrorCode::kUnreachable, "{} of its {} witnesses do not answer: {}",
                          silent_addresses.size(), replies.size(), fmt::join(silent_addresses, ", "));
   }
@@ -162,6 +168,7 @@ Task<> DiskSequence::run_updates() {
   for (TimePoint update_time = get_time();; co_await sleep_for(kPollInterval)) {
     Record record{std::max(record_.sequence, witnessed_sequence_) + 1, get_witnesses()};
     record.former_witnesses = list_former_witnesses(record.witnesses);
+    record.primary_witness_ids = list_primary_witness_ids(record.witnesses);
     if (record.witnesses.empty() && record.former_witnesses.empty() && record_.former_witnesses.empty())
       continue;
     for (const LogStatus& log : host_.list_logs()) {
@@ -197,6 +204,19 @@ const std::vector<WitnessAddress>& DiskSequence::get_witnesses() {
     if (selected_witnesses_.empty()) selected_witnesses_ = record_.witnesses;
   }
   return selected_witnesses_;
+}
+
+std::vector<TargetId> DiskSequence::list_primary_witness_ids(
+    const std::vector<WitnessAddress>& witnesses) const {
+  if (!connection_) return record_.primary_witness_ids;
+  const ClusterMap& map = *connection_->get_map();
+  if (!is_feature_enabled(Feature::kFormatVersion6, map.format_version)) return {};
+  std::vector<TargetId> ids;
+  for (const WitnessAddress& witness : witnesses) {
+    const TargetInfo* target = map.find_target(witness.target_id);
+    if (target != nullptr && target->state != TargetState::kFailed) ids.push_back(target->id);
+  }
+  return ids.empty() ? record_.primary_witness_ids : ids;
 }
 
 // The most recent ones come first.

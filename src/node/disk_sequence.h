@@ -49,6 +49,8 @@ class DiskSequence {
     std::vector<SavedLog> current_logs;
     // An earlier copy of the disk would ask them, and they may lack a higher sequence than it has.
     std::vector<WitnessAddress> former_witnesses;
+    // Since format version 6. The witnesses that are not failed, or the last such list that was not empty.
+    std::vector<TargetId> primary_witness_ids;
   };
   using Reply = RecordDiskSequenceRequest::Reply;
 
@@ -59,6 +61,7 @@ class DiskSequence {
   Task<Status> confirm_logs(std::vector<SavedLog> saved_logs);
   Task<> run_updates();
   const std::vector<WitnessAddress>& get_witnesses();
+  std::vector<TargetId> list_primary_witness_ids(const std::vector<WitnessAddress>& witnesses) const;
   std::vector<WitnessAddress> list_former_witnesses(const std::vector<WitnessAddress>& witnesses) const;
   Task<Status> advance_sequence(Record record);
   void notify_witnesses(const Record& record);

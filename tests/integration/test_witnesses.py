@@ -143,3 +143,15 @@ def test_witnesses_survive_servers_that_fail_one_after_another(start_cluster):
                    == failed_count, f"{name} has failed")
     restart_without(cluster, ["meta-4", "storage-2"])
     assert wait_for_leaders(cluster, 70)
+
+
+@pytest.mark.slow
+def test_servers_that_failed_earlier_do_not_outvote_the_others(start_cluster):
+    cluster = start_cluster("--failure-delay", "3s", storage_count=4, meta_count=5, has_trash=True)
+    for failed_count, names in ((2, ["storage-0", "storage-1"]), (4, ["storage-2", "storage-3"])):
+        time.sleep(2)  # The witnesses are recorded each second.
+        cluster.run_local("kill", *names)
+        wait_until(lambda: [row["state"] for row in cluster.run_json("server", "list")].count("failed")
+                   == failed_count, f"{names} have failed")
+    restart_without(cluster, ["meta-4", "storage-0", "storage-1"])
+    assert wait_for_leaders(cluster, 70)
