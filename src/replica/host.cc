@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/simulation_hooks.h"
 #include "replica/exporter.h"
@@ -183,6 +184,18 @@ class ReplicaHost::Implementation {
                       receiver_id, context_.options.self.id);
   }
 
+  // True if this disk has moved to the address of another voter, whose disk may have moved too.
+  bool has_moved_to_address_of(MetaNodeId voter_id) const {
+    const GroupMember& self = context_.options.self;
+    return std::ranges::any_of(replicas_ | std::views::values, [&](const auto& replica) {
+      const std::vector<GroupMember>& voters =
+          replica->get_node().get_log().get_latest_configuration().voters;
+      const GroupMember* stored_self = raft::find_member(voters, self.id);
+      return stored_self != nullptr && stored_self->address != self.address &&
+             std::ranges::count(voters, GroupMember{voter_id, self.address}) > 0;
+    });
+  }
+
   // False for a replica that has moved, because its successor may hold the log.
   bool is_replica_missing(const GroupMessage& request) const {
     Replica* replica = find_replica(request.shard_id);
@@ -191,7 +204,7 @@ class ReplicaHost::Implementation {
     const auto absence = absence_epochs_.find(request.shard_id);
     const std::vector<raft::Configuration>& configurations = request.message.configurations;
     if (absence != absence_epochs_.end() && !configurations.empty() &&
-        configurations.front().epoch > absence->second)
+        (configurations.front().epoch > absence->second || RIDGE_IS_BUG_PLANTED("absence-ignores-epoch")))
       return true;
     const auto desired = desired_configurations_.find(request.shard_id);
     return desired != desired_configurations_.end() &&
@@ -258,7 +271,8 @@ class ReplicaHost::Implementation {
 
   Task<Result<RaftMessagesRequest::Reply>> handle_raft_messages(const Identity& /*caller*/,
                                                                 RaftMessagesRequest request) {
-    if (!check_receiver(request.receiver_id)) {
+    if (const Status status = check_receiver(request.receiver_id); !status) {
+      if (has_moved_to_address_of(request.receiver_id)) co_return status.error();
       co_return answer_for_lost_node(request, [this](ShardId shard_id) {
         Replica* replica = find_replica(shard_id);
         return replica == nullptr ? raft::Position{} : replica->get_node().get_log().get_last_position();

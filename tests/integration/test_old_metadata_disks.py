@@ -451,6 +451,52 @@ def test_old_disk_starts_with_most_servers_down_since_its_copy(start_cluster, tm
     check_outcome(cluster.run("mkdir", "ridge:/directory", exit_code=None).returncode == 0, False)
 
 
+@mark_known_issue("a sole node's old disk is not detected if only targets answer that are not witnesses",
+                  is_deterministic=False)
+def test_old_disk_starts_after_the_loss_of_its_witness_disk(start_cluster, tmp_path):
+    cluster = start_cluster("--targets", 2, storage_count=1, has_trash=True)
+    wait_for_progress_of_all_groups(cluster)
+    cluster.run_local("pause", "meta-0")
+    shutil.copytree(cluster.directory / "meta-0", tmp_path / "meta-0")
+    cluster.run_local("resume", "meta-0")
+    for _ in range(2):  # The first write of a witness file may have earlier progress.
+        records = {path: path.read_bytes() for path in cluster.directory.glob("storage-0/target-*/witness")}
+        cluster.run("mkdir", f"ridge:/{os.urandom(8).hex()}")
+        wait_until(lambda: any(path.read_bytes() != record for path, record in records.items()),
+                   "the witness has stored the change")
+    cluster.run_local("kill", "meta-0", "storage-0")
+    replace_disk(cluster, "meta-0", tmp_path)
+    witness_directory = next(path.parent for path, record in records.items() if path.read_bytes() != record)
+    shutil.rmtree(witness_directory)
+    witness_directory.mkdir()
+    spawn_meta_node(cluster, "meta-0")
+    cluster.spawn("local", "start", cluster.directory, "storage-0").wait()
+    cluster.run("ls", "ridge:/")
+    check_outcome("this disk is old" in read_log(cluster, "meta-0"), True)
+
+
+@pytest.mark.slow
+def test_old_disk_moves_to_the_address_of_a_voter_that_is_down(start_cluster, tmp_path):
+    cluster = start_cluster("--failure-delay", "10m", storage_count=3, meta_count=5, has_trash=True)
+    old_names = ["meta-2", "meta-3"]
+    old_addresses = {name: get_meta_address(cluster, name) for name in ("meta-3", "meta-4")}
+    for name in old_names:
+        copy_disk(cluster, name, tmp_path)
+    cluster.run_local("kill", "meta-0", "meta-1")
+    cluster.write_file("/file", b"contents")
+    cluster.run_local("kill", *old_names, "meta-4")
+    for name in old_names:
+        replace_disk(cluster, name, tmp_path)
+    for name in ("meta-0", "meta-1", "meta-2"):
+        spawn_meta_node(cluster, name)
+    spawn_meta_node(cluster, "meta-3", "--address", old_addresses["meta-4"])
+    # A lost log would end the wait after 2 s. The witnesses are asked only after 30 s.
+    cluster.run("metadata", "wait", "--timeout", "10s", exit_code=None)
+    spawn_meta_node(cluster, "meta-4", "--address", old_addresses["meta-3"])
+    cluster.run("metadata", "wait")
+    assert cluster.read_file("/file") == b"contents"
+
+
 def test_two_disks_move_to_other_addresses_during_a_power_cut(start_cluster):
     cluster = start_cluster(storage_count=1, meta_count=3, has_trash=True)
     old_addresses = [get_meta_address(cluster, name) for name in ("meta-1", "meta-2")]

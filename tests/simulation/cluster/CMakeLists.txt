@@ -25,6 +25,7 @@ set_target_properties(cluster_simulation PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${P
 
 set(simulate ${PROJECT_SOURCE_DIR}/scripts/simulate --program $<TARGET_FILE:cluster_simulation>)
 add_test(NAME simulation_replay COMMAND ${simulate} --jobs 1 --seed-count 20 --replay)
+add_test(NAME simulation_absence COMMAND ${simulate} --jobs 1 --seed-count 20 --absence)
 add_test(NAME simulation_discovery COMMAND ${simulate} --jobs 1 --seed-count 40 --discovery)
 add_test(NAME simulation_failover COMMAND ${simulate} --jobs 1 --seed-count 30 --failover)
 add_test(NAME simulation_fairness COMMAND ${simulate} --jobs 1 --seed-count 10 --fairness)
@@ -222,6 +223,7 @@ ridge_add_planted_bug_test(upgrade-ignores-down-servers "it was finalized withou
 ridge_add_planted_bug_test(usage-ignores-chown "usage counters .* differ")
 ridge_add_planted_bug_test(vote-from-old-disk "stale read|wrong names" --fault old-meta-disk)
 ridge_add_planted_bug_test(wait-ignores-down-servers "unsafe answer")
+ridge_add_planted_bug_test(absence-ignores-epoch "stale read after a power cut" --absence)
 ridge_add_planted_bug_test(probe-omits-root-leader "root group not found" --discovery)
 ridge_add_planted_bug_test(restart-ignores-stored-voters "root group not found" --discovery)
 ridge_add_planted_bug_test(witness-minority-suffices "stale read after a power cut" --power-cut)

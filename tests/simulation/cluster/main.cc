@@ -12,6 +12,7 @@
 #include "admin/cluster_admin.h"
 #include "admin/cluster_view.h"
 #include "protocol/change_log.h"
+#include "simulation/cluster/absence_check.h"
 #include "simulation/cluster/backup_check.h"
 #include "simulation/cluster/damaged_save_check.h"
 #include "simulation/cluster/discovery_check.h"
@@ -177,6 +178,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   uint32_t shard_count = 0;
   std::string required_fault_name;
   std::string workload_name;
+  bool should_check_absence_records = false;
   bool should_check_discovery = false;
   bool should_check_failover = false;
   bool should_check_fairness = false;
@@ -199,6 +201,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   parser.add_option("--fault", required_fault_name, "Makes about half of the faults this kind");
   parser.add_option("--workload", workload_name, "Runs only this workload");
   parser.add_option("--shard-count", shard_count, "Replaces the scenario's shard count");
+  parser.add_flag("--absence", should_check_absence_records, "Runs only the check of absence records");
   parser.add_flag("--discovery", should_check_discovery, "Runs only the check of root group discovery");
   parser.add_flag("--failover", should_check_failover, "Runs only the check of stalls during a failure");
   parser.add_flag("--fairness", should_check_fairness,
@@ -230,6 +233,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
     setitimer(ITIMER_VIRTUAL, &ridge::kSeedCpuLimit, nullptr);
     const uint64_t trace_hash = ridge::run_simulation(
         [&](ridge::Simulator& simulator) {
+          if (should_check_absence_records) return ridge::check_absence_records(simulator);
           if (should_check_discovery) return ridge::check_discovery(simulator);
           if (should_check_failover) return ridge::check_failover(simulator);
           if (should_check_maintenance) return ridge::check_maintenance(simulator);
