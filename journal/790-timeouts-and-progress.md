@@ -51,5 +51,6 @@ failed neither before nor after, so the report of EIO at that load was not repro
 ## What remains
 
 - Before format version 6 is finalized, only replies count, so one blob that needs over 30 s still fails.
-- A relayed call and a resync task have fixed deadlines.
+- A relayed call has a fixed deadline: its caller cannot see the progress between the relay and the destination.
+  The timeout of a resync task [doubles](bugs/resync-never-ends-on-slow-link.md) instead.
 - A link whose round trip exceeds the silence timeouts (2 s for a target, up to 8 s for a shard) looks dead.

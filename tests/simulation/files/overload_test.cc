@@ -99,6 +99,17 @@ SIMULATION_TEST_F(Overload, ReaderWaitsForTheLinkOfItsServer) {
   co_await reads.join();
 }
 
+SIMULATION_TEST_F(Overload, ResyncWaitsForTheLinksOfItsServers) {
+  co_await start_cluster({.storage_count = 2});
+  for (const char* name : {"storage-0", "storage-1"}) {
+    simulator.get_network().set_send_rate(name, kChunkSize / (kLongTransferTime / 1s),
+                                          SimulatedNetwork::Queueing::kFair);
+  }
+  const TestFile file = co_await put_file("file", kChunkSize, kOneMirror);
+  CO_ASSERT_OK(co_await add_mirror(file));
+  EXPECT_EQ(co_await wait_for_resync(10 * kLongTransferTime), WaitOutcome::kProtected);
+}
+
 SIMULATION_TEST_F(Overload, MetadataCallsWaitBehindEarlierOnes) {
   constexpr size_t kCallCount = 1500;
   co_await start_cluster({.storage_count = 1, .shard_count = 1});

@@ -12,6 +12,9 @@ constexpr Duration kAvoidanceTime = 3s;
 constexpr Duration kSlowTaskTime = 3s;
 // A silent worker is left this soon if others have the bytes too.
 constexpr Duration kReplaceableSilenceTimeout = 500ms;
+// On a saturated link, a task can need any multiple of its timeout. So a worker's timeout doubles, up to this
+// value, until none of its tasks has timed out for this long.
+constexpr Duration kMaxRaisedTaskTimeout = 1h;
 
 // Keeps a counter raised for its lifetime, which cancellation can end.
 class CountGuard {
@@ -140,6 +143,8 @@ Task<Result<ResyncChunkReply>> WorkerPool::call_worker(const Slot& slot, const R
   const CountGuard running(running_task_count_);
   const TimePoint start_time = get_time();
   CallOptions options{.timeout = get_task_timeout(request, options_.task_timeout)};
+  if (start_time < worker.min_task_timeout_expiry)
+    options.timeout = std::max(options.timeout, worker.min_task_timeout);
   // A worker that has just failed gets the full timeout, because it may only be busy.
   if (may_have_other_source(request) &&
       (worker.avoided_until == TimePoint() || worker.avoided_until + kAvoidanceTime <= start_time))
@@ -147,6 +152,10 @@ Task<Result<ResyncChunkReply>> WorkerPool::call_worker(const Slot& slot, const R
   Result<ResyncChunkReply> reply =
       co_await connection_.get_rpc_client().call(worker.address, kNodeRoute, request, options);
   const TimePoint now = get_time();
+  if (reply.has_error_code(ErrorCode::kTimeout)) {
+    worker.min_task_timeout = std::min(2 * options.timeout, kMaxRaisedTaskTimeout);
+    worker.min_task_timeout_expiry = now + kMaxRaisedTaskTimeout;
+  }
   if (!reply) {
     worker.avoided_until = now + kAvoidanceTime;
     failed_worker_ = &worker;

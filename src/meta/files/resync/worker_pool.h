@@ -47,6 +47,9 @@ class WorkerPool {
     uint64_t waiting_task_count = 0;
     TimePoint avoided_until;
     TimePoint last_prompt_time;  // When it was last idle, or last finished a task quickly.
+    // Twice the timeout of its last task that timed out, and when that stops applying.
+    Duration min_task_timeout{};
+    TimePoint min_task_timeout_expiry;
   };
 
   Worker* find_worker(TargetId target_id, bool should_include_avoided);
