@@ -14,4 +14,7 @@ If the mirror becomes current, resync moves its misplaced units, as it does for 
 
 **Cost.** Such a unit adds nothing to the fault tolerance of the bytes that have not changed since.
 
-**Test.** `test_stale_mirror_does_not_block_a_drain`.
+**Retained copies.** A later model-run test showed the same refusal with resync paused, for a unit that only a snapshot refers to.
+The exception now covers those too, if their stripe has parity. Without parity, the overlap could take the snapshot's redundancy, so the drain waits for resync.
+
+**Tests.** `test_stale_mirror_does_not_block_a_drain`, `test_retained_copy_does_not_block_a_drain`.

@@ -49,30 +49,35 @@ Task<Status> run_removal(FileBatch& batch, const StoreEntry& root, bool should_i
 }
 
 // The stored counts treat targets that are down as intact. Returns the further unprotected files of `entry`.
-Task<Result<uint64_t>> count_exposed_files(Session& session, const StoreEntry& entry, const ClusterMap& map) {
+Task<Result<ExposedFileCounts>> count_exposed_files(Session& session, const StoreEntry& entry,
+                                                    ExposedFileCounter& counter) {
   const Attributes& attributes = entry.attributes;
-  if (attributes.type == FileType::kDirectory) {
-    co_return co_await count_files_exposed_by_outage(session.get_connection(), session.get_credentials(),
-                                                     attributes.inode_id, map);
-  }
-  if (attributes.type != FileType::kRegular) co_return 0;
+  if (attributes.type == FileType::kDirectory) co_return co_await counter.count_files(attributes.inode_id);
+  if (attributes.type != FileType::kRegular) co_return ExposedFileCounts();
   RIDGE_CO_ASSIGN(const LayoutReport report,
                   co_await session.get_file_admin().describe_layout(attributes.inode_id));
-  co_return uint64_t{!report.is_protected};
+  co_return ExposedFileCounts{.file_count = !report.is_protected};
 }
 
-// `outage_map` has the targets that are down, or is null.
-Task<Status> print_totals(FileBatch& batch, const ClusterMap* outage_map, const StoreEntry& entry) {
-  const Semaphore::Permit permit = co_await batch.acquire_walk_permit();
+// `counter` is null unless targets are down.
+Task<Status> print_totals(FileBatch& batch, ExposedFileCounter* counter, const StoreEntry& entry) {
   Session& session = batch.get_session();
   // In this order, a server that is declared failed meanwhile makes the count too high instead of too low.
-  uint64_t exposed_count = 0;
-  if (outage_map != nullptr) {
-    RIDGE_CO_ASSIGN(exposed_count, co_await count_exposed_files(session, entry, *outage_map));
+  ExposedFileCounts exposed_counts;
+  if (counter != nullptr) {
+    RIDGE_CO_ASSIGN(exposed_counts, co_await count_exposed_files(session, entry, *counter));
   }
+  const Semaphore::Permit permit = co_await batch.acquire_walk_permit();
+  // A job reports the subdirectories that it omits. The totals of a quota include them.
+  uint64_t exposed_count = exposed_counts.file_count;
+  TreeJobObserver observer = make_observer(batch, entry);
+  observer.report_result = [&](const std::string& path, const Status& status) {
+    if (!status) exposed_count = exposed_counts.listable_file_count;
+    report_result(batch, entry, path, status);
+  };
   RIDGE_CO_ASSIGN(TreeTotals totals,
                   co_await measure_tree(session.get_client().get_shard_caller(), session.get_credentials(),
-                                        entry.attributes.inode_id, make_observer(batch, entry)));
+                                        entry.attributes.inode_id, std::move(observer)));
   totals.unprotected_file_count = std::min(totals.unprotected_file_count + exposed_count, totals.file_count);
   batch.get_report().add_object(
       {{"path", entry.path},
@@ -120,9 +125,12 @@ Task<Status> run_du(FileBatch& batch, const FileArguments& /*arguments*/) {
       waits.spawn(wait_for_recheck(batch, ShardId{id}));
     co_await waits.join();
   }
-  const ClusterMap* outage_map = !names.empty() && can_count_outage ? &map : nullptr;
-  co_return co_await batch.visit_entries({Selection::Types::kAll},
-                                         std::bind_front(print_totals, std::ref(batch), outage_map));
+  ExposedFileCounter counter(batch.get_session().get_connection(), batch.get_session().get_credentials(),
+                             map);
+  const bool should_count_outage = !names.empty() && can_count_outage;
+  co_return co_await batch.visit_entries(
+      {Selection::Types::kAll},
+      std::bind_front(print_totals, std::ref(batch), should_count_outage ? &counter : nullptr));
 }
 
 }  // namespace

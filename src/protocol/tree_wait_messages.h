@@ -17,6 +17,13 @@ struct TreeFile {
   std::string path;
 };
 
+// A file below `root_id` that is unprotected only because targets are down.
+struct ExposedFile {
+  InodeId root_id{};
+  InodeId inode_id{};
+  bool is_listable = false;  // The caller may list each directory from `root_id` down to this name.
+};
+
 struct UnprotectedScanCursor {
   uint32_t phase_index = 0;
   uint64_t barrier = 0;   // A timestamp of the resync queue.
@@ -34,6 +41,7 @@ struct ListUnprotectedFilesRequest {
     std::vector<TreeFile> files;
     std::optional<UnprotectedScanCursor> next_cursor;  // Empty at the end.
     uint64_t estimated_file_count = 0;                 // That a scan reads, in any tree.
+    std::vector<ExposedFile> exposed_files;            // Since format version 6.
   };
 
   RequestHeader header;
@@ -42,8 +50,9 @@ struct ListUnprotectedFilesRequest {
   std::vector<TargetId> down_target_ids;  // They count as down, whatever the map says.
   bool is_estimate_only = false;
   UnprotectedScanCursor cursor;
-  // Lists exactly the files that are unprotected only because targets are down. Since format version 6.
-  bool is_outage_only = false;
+  // If not empty, the reply has the `exposed_files` of these directories instead of `files`, and omits
+  // those of a directory that the caller cannot reach. Since format version 6.
+  std::vector<InodeId> outage_root_ids;
 };
 
 // Returns the names and attributes of an inode once no cross-shard transaction is about to change it.

@@ -295,20 +295,28 @@ Task<Result<ByteChain>> ChunkTask::rebuild_unit(const Layer& layer, size_t unit_
                        "the rebuilt bytes of blob {} do not match its write-time checksum", blob.blob_id);
 }
 
-// The units of a stale copy cannot be rearranged, because that needs the chunk's present generation. If the
-// copy becomes current, resync moves those that violate the placement rule.
-bool ChunkTask::may_overlap_other_mirrors(MirrorId mirror_id, BlobId blob_id) const {
+// The units of a stale or snapshot copy cannot be rearranged, because that needs the chunk's present
+// generation. If the copy becomes current, resync moves those that violate the placement rule.
+bool ChunkTask::may_overlap_other_mirrors(MirrorId mirror_id, const Layer& layer, BlobId blob_id) const {
   const ChunkCopy* copy = find_copy(chunk_, mirror_id);
-  if (copy == nullptr || copy->generation == chunk_.generation || request_.plan.destination ||
-      !has_blob(*copy, [&](const BlobRef& blob) { return blob.blob_id == blob_id; }))
-    return false;
+  const bool is_only_in_snapshot =
+      copy == nullptr || !has_blob(*copy, [&](const BlobRef& blob) { return blob.blob_id == blob_id; });
+  // A snapshot must keep its redundancy, so its stripe needs parity of its own.
+  if (is_only_in_snapshot ? !layer.parity : copy->generation == chunk_.generation) return false;
   // A target that is only down, or does not answer, may offer a placement by the rule later.
-  return request_.excluded_target_ids.empty() && !has_down_target(*map_) &&
+  return !request_.plan.destination && request_.excluded_target_ids.empty() && !has_down_target(*map_) &&
          count_usable_domains(*map_) >= chunk_.copies.size();
 }
 
-ChunkPlacement ChunkTask::make_stripe_placement(MirrorId mirror_id, Generation generation) const {
-  Chunk chunk{.copies = {*find_copy(chunk_, mirror_id)}};
+// Has only the units of the copies that refer to `blob_id`.
+ChunkPlacement ChunkTask::make_stripe_placement(BlobId blob_id, Generation generation) const {
+  Chunk chunk;
+  for (const auto* copies : {&chunk_.copies, &chunk_.retained_copies, &chunk_.candidate_copies}) {
+    for (const ChunkCopy& copy : *copies) {
+      if (has_blob(copy, [&](const BlobRef& blob) { return blob.blob_id == blob_id; }))
+        chunk.copies.push_back(copy);
+    }
+  }
   for (const BlobReplacement& replacement : reply_.result.replacements) {
     visit_blobs(chunk, [&](BlobRef& blob) {
       if (blob.blob_id == replacement.old_blob_id) blob = replacement.new_blob;
@@ -333,8 +341,8 @@ Task<Status> ChunkTask::replace_blob(BlobId blob_id) {
   ChunkPlacement& chunk_placement = get_placement(layer->generation);
   std::optional<ChunkPlacement> stripe_placement;
   if (const Status status = check_unit(chunk_placement); !status) {
-    if (!may_overlap_other_mirrors(mirror_id, blob_id)) co_return status;
-    stripe_placement = make_stripe_placement(mirror_id, layer->generation);
+    if (!may_overlap_other_mirrors(mirror_id, *layer, blob_id)) co_return status;
+    stripe_placement = make_stripe_placement(blob_id, layer->generation);
     RIDGE_CO_TRY(check_unit(*stripe_placement));
   }
   Result<ByteChain> data = Error{};

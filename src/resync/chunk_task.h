@@ -38,9 +38,9 @@ class ChunkTask : private BlobIdSource {
   Task<> write_parity(CopyJob job);
   Task<> write_copy(CopyJob job, ByteChain contents);
   Task<> replace_blobs();
-  bool may_overlap_other_mirrors(MirrorId mirror_id, BlobId blob_id) const;
+  bool may_overlap_other_mirrors(MirrorId mirror_id, const Layer& layer, BlobId blob_id) const;
   // Returns the placement of one copy's layer, with the replacements so far.
-  ChunkPlacement make_stripe_placement(MirrorId mirror_id, Generation generation) const;
+  ChunkPlacement make_stripe_placement(BlobId blob_id, Generation generation) const;
   Task<Status> replace_blob(BlobId blob_id);
   Task<Result<ByteChain>> rebuild_unit(const Layer& layer, size_t unit_index);
   void abandon_copy(const CopyResult& result);

@@ -7,6 +7,7 @@ import pytest
 from file_trees import MIB, make_bytes, write_files
 from harness import manage_cluster, wait_until
 from test_maintenance import has_redundancy, list_layouts, list_names, write_tree
+from test_security import create_user, make_public_directory
 
 CONTENTS = make_bytes(300_000, "protection")
 
@@ -221,6 +222,32 @@ def test_du_counts_a_file_on_a_stopped_server_as_unprotected(start_cluster, has_
     cluster.run_local("start", stopped_server)
     wait_until(lambda: cluster.run_json("du", "ridge:/a")[0]["unprotected_file_count"] == 8,
                "only the files with one mirror are unprotected")
+
+
+@pytest.mark.parametrize("has_quota", [False, True])
+def test_du_omits_an_unreadable_subdirectory_in_an_outage(start_cluster, has_quota):
+    cluster = start_cluster("--failure-delay", "10m", storage_count=2)
+    cluster.run("policy", "set", "ridge:/", "-N", 2)
+    make_public_directory(cluster, "/tree")
+    root = cluster.mount() / "tree"
+    (root / "empty").touch()
+    for name, mode in (("private", 0o711), ("private/public", 0o755)):
+        (root / name).mkdir()
+        (root / name).chmod(mode)
+        (root / name / "file").write_bytes(b"contents")
+    (root / "private/linked").write_bytes(b"contents")
+    if has_quota:
+        cluster.run("quota", "set", "ridge:/tree", "--bytes", "1G")
+    else:
+        os.link(root / "private/linked", root / "linked")
+    cluster.wait_for_resync()
+    with contextlib.closing(create_user(cluster, os.getuid() + 1001)) as user:
+        cluster.run_local("kill", "storage-0")
+        rows = user.run_json("du", "ridge:/tree", "ridge:/tree/private/public",
+                             exit_code=0 if has_quota else 3)
+    counts = {row["path"]: (row["file_count"], row["unprotected_file_count"])
+              for row in rows if "file_count" in row}
+    assert counts == {"/tree": (4, 3) if has_quota else (2, 1), "/tree/private/public": (1, 1)}
 
 
 @pytest.mark.slow

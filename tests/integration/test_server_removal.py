@@ -93,3 +93,24 @@ def test_stale_mirror_does_not_block_a_drain(start_cluster):
     cluster.wait_for_resync()
     assert min(cluster.get_layout(f"/{index}")["fault_tolerance"] for index in range(40)) >= 2
     cluster.run("fsck")
+
+
+@pytest.mark.slow
+def test_retained_copy_does_not_block_a_drain(start_cluster):
+    cluster = start_cluster(storage_count=5)
+    cluster.run("policy", "set", "ridge:/", "-N", 2, "--ec", "3+1")
+    root = cluster.mount()
+    for index in range(40):
+        (root / str(index)).write_bytes(os.urandom(400_000))
+    cluster.wait_for_resync()
+    cluster.run("resync", "pause")
+    for path in root.iterdir():
+        with open(path, "r+b") as file:
+            file.write(b"changed")
+    cluster.run("server", "remove", "storage-0", "--timeout", "4m")
+    cluster.run_local("kill", "storage-0")
+    cluster.run("fsck")
+    cluster.run("resync", "resume")
+    cluster.wait_for_resync()
+    assert min(cluster.get_layout(f"/{index}")["fault_tolerance"] for index in range(40)) >= 1
+    cluster.run("fsck")

@@ -251,6 +251,14 @@ SIMULATION_TEST_F(MutatedRecord, InvalidInodeLeavesTheResyncQueue) {
   co_await expect_recovery(testing::ElementsAre(testing::HasSubstr("the usage counters")));
 }
 
+// Known issue: see CMakeLists.txt.
+SIMULATION_TEST_F(MutatedRecord, DISABLED_RemovalOfADamagedInodeReleasesItsQuota) {
+  co_await create_file(/*needs_resync=*/false);
+  co_await mutate_inode(remove_geometry);
+  CO_ASSERT_OK(co_await admin->get_namespace().unlink({}, kRootInode, "file"));
+  co_await expect_recovery();
+}
+
 SIMULATION_TEST_F(MutatedRecord, InodeWithAnotherIdLeavesTheResyncQueue) {
   co_await create_file(/*needs_resync=*/true);
   co_await mutate_inode([](Inode& inode) { inode.id = {}; });

@@ -1,5 +1,6 @@
 #include "meta/files/resync/tree_locator.h"
 
+#include <absl/container/btree_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include "meta/intent_locks.h"
@@ -61,7 +62,29 @@ class AncestorSnapshot {
     return std::nullopt;
   }
 
+  // Returns ExposedFile::is_listable for each of `directory_ids` that is above the inode.
+  absl::btree_map<InodeId, bool> find_ancestors(InodeId inode_id, const InodeSet& directory_ids) const {
+    absl::btree_map<InodeId, bool> ancestors;
+    for (const Link& file_link : inodes_.at(inode_id).links) {
+      bool is_listable = true;
+      InodeId directory_id = file_link.directory_id;
+      for (size_t depth = 0; depth < inodes_.size(); ++depth) {
+        is_listable = is_listable && may_list(directory_id);
+        if (directory_ids.has_id(directory_id)) ancestors[directory_id] |= is_listable;
+        const std::vector<Link>& links = inodes_.at(directory_id).links;
+        if (directory_id == root_id_ || links.empty()) break;
+        directory_id = links.front().directory_id;
+      }
+    }
+    return ancestors;
+  }
+
  private:
+  bool may_list(InodeId directory_id) const {
+    return static_cast<bool>(
+        check_access(caller_, inodes_.at(directory_id).attributes, kReadAccess | kExecuteAccess));
+  }
+
   Task<Status> fetch_inode(InodeId inode_id) {
     RIDGE_CO_ASSIGN(inodes_.at(inode_id), co_await shard_.get_connection().call_shard(
                                               get_shard_id(inode_id), GetNamedInodeRequest{inode_id}));
@@ -72,8 +95,7 @@ class AncestorSnapshot {
   std::string make_path(const std::vector<const Link*>& links) const {
     std::string path;
     for (auto link = links.rbegin(); link != links.rend() && path.size() < kMaxPathLength; ++link) {
-      if (!check_access(caller_, inodes_.at((*link)->directory_id).attributes, kReadAccess | kExecuteAccess))
-        break;
+      if (!may_list((*link)->directory_id)) break;
       path += (path.empty() ? "" : "/") + (*link)->name;
     }
     return path;
@@ -107,6 +129,29 @@ Task<Result<std::vector<TreeFile>>> locate_tree_files(Shard& shard, const Caller
         inode_ids.push_back(inode_id);
       }
     }
+  }
+  co_return files;
+}
+
+Task<Result<std::vector<ExposedFile>>> locate_exposed_files(Shard& shard, const Caller& caller,
+                                                            const InodeSet& root_ids,
+                                                            std::vector<InodeId> inode_ids) {
+  co_await shard.get_leadership().yield_to_requests();
+  AncestorSnapshot snapshot(shard, caller, kRootInode);
+  RIDGE_CO_TRY(co_await snapshot.read_inodes(inode_ids));
+  absl::btree_map<InodeId, std::vector<ExposedFile>> files_by_root;
+  for (const InodeId inode_id : inode_ids) {
+    for (const auto& [root_id, is_listable] : snapshot.find_ancestors(inode_id, root_ids))
+      files_by_root[root_id].push_back({root_id, inode_id, is_listable});
+  }
+  std::vector<ExposedFile> files;
+  for (const auto& [root_id, root_files] : files_by_root) {
+    const Status status = co_await shard.check_reachability(caller, root_id);
+    if (status.has_error_code(ErrorCode::kPermissionDenied) || status.has_error_code(ErrorCode::kNotFound) ||
+        status.has_error_code(ErrorCode::kStaleHandle))
+      continue;
+    RIDGE_CO_TRY(status);
+    files.insert(files.end(), root_files.begin(), root_files.end());
   }
   co_return files;
 }

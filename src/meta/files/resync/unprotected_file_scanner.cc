@@ -117,13 +117,22 @@ Task<Result<ListUnprotectedFilesRequest::Reply>> UnprotectedFileScanner::list_fi
     RIDGE_CO_TRY(co_await shard.get_quotas().get_tracker().wait_until_exact());
   UnprotectedScanCursor& cursor = request.cursor;
   static_assert(kPhases.back() == Phase::kDownTargets);
-  if (request.is_outage_only) cursor.phase_index = kPhases.size() - 1;
+  const bool is_outage_only = !request.outage_root_ids.empty();
+  InodeSet outage_root_ids;
+  for (const InodeId root_id : request.outage_root_ids) outage_root_ids.insert_id(root_id);
+  if (is_outage_only) cursor.phase_index = kPhases.size() - 1;
   for (const TimePoint deadline = get_time() + kRequestTime;
-       cursor.phase_index < kPhases.size() && reply.files.empty() && get_time() < deadline;) {
+       cursor.phase_index < kPhases.size() && reply.files.empty() && reply.exposed_files.empty() &&
+       get_time() < deadline;) {
     co_await shard.get_scheduler().wait_for_step_turn(identity, request.kMethod, request.header);
-    RIDGE_CO_ASSIGN(reply.files,
-                    co_await locate_tree_files(shard, caller, request.inode_id,
-                                               scan_page(outage_map, request.is_outage_only, cursor)));
+    std::vector<InodeId> inode_ids = scan_page(outage_map, is_outage_only, cursor);
+    if (is_outage_only) {
+      RIDGE_CO_ASSIGN(reply.exposed_files,
+                      co_await locate_exposed_files(shard, caller, outage_root_ids, std::move(inode_ids)));
+    } else {
+      RIDGE_CO_ASSIGN(reply.files,
+                      co_await locate_tree_files(shard, caller, request.inode_id, std::move(inode_ids)));
+    }
   }
   if (!reply.files.empty()) RIDGE_CO_TRY(co_await shard.check_reachability(caller, request.inode_id));
   if (cursor.phase_index < kPhases.size()) reply.next_cursor = std::move(cursor);
