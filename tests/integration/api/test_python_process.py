@@ -1,6 +1,7 @@
 """The binding at exit, under signals, and with the caller's buffers."""
 
 import errno
+import gc
 import pickle
 import subprocess
 import sys
@@ -236,3 +237,26 @@ except (OSError, ridgefs.ConnectError):
         caller.stdout.readline()
         cluster.run_local("kill", "meta-0")
     assert caller.returncode == 42
+
+
+@pytest.mark.parametrize("mode", ["wb", "w", "a+"])
+@pytest.mark.parametrize("compression", [None, "gzip", "xz"])
+def test_file_in_a_reference_cycle_is_saved(shared_cluster, store_directory, mode, compression):
+    fs, path = connect_file_system(shared_cluster), f"{store_directory}/file"
+    gc.collect()
+    cycle = [fs.open(path, mode, compression=compression)]
+    cycle[0].write(b"contents" if "b" in mode else "contents")
+    cycle.append(cycle)
+    del cycle
+    gc.collect()
+    with fs.open(path, compression=compression) as file:
+        assert file.read() == b"contents"
+
+
+def test_compressed_appends_of_two_files_stay_whole(shared_cluster, store_directory):
+    fs, path = connect_file_system(shared_cluster), f"{store_directory}/log.gz"
+    with fs.open(path, "ab", compression="gzip") as first, fs.open(path, "ab", compression="gzip") as second:
+        first.write(b"first")
+        second.write(b"second")
+    with fs.open(path, compression="gzip") as file:
+        assert file.read() == b"secondfirst"
