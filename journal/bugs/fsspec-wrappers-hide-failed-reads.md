@@ -8,7 +8,7 @@ Found by a model that did not write the code.
 One outside `Exception` would pass them, but also the handlers of applications. `MMapCache._fetch` records blocks before it fetches them. It also records blocks beyond the size, whose count makes the file look complete.
 
 **Fix.** The package wraps the `cat` of archives, as it did that of `blockcache`. It raises `ReadError` for an error of one of its own file objects, and changes no other result.
-A file that gets an `MMapCache` replaces that instance's `_fetch`, and records each block after its bytes. Removing the records after a failure was rejected: another thread can save or read them first.
+A file that gets an `MMapCache` changes that instance's class to one that records each block after its bytes. Removing the records after a failure was rejected: another thread can save or read them first.
 
 **Test.** `api/test_fsspec_wrappers.py`. Debian's fsspec shows only the blocks beyond the size; the failed fetch was checked by hand with 2026.9.
 

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import errno
-import functools
 import io
 import os
 import sys
@@ -425,17 +424,19 @@ class CompressedWriter(io.BufferedIOBase):
             pass
 
 
-def _fetch_mapped_range(cache: Any, start: int, end: int) -> bytes:
-    """Replaces MMapCache._fetch, which records a block before it has the bytes, also one beyond the size."""
-    end = min(end, cache.size)
-    if start >= end:
-        return b""
-    for index in range(start // cache.blocksize, (end - 1) // cache.blocksize + 1):
-        if index not in cache.blocks:
-            block_start, block_end = index * cache.blocksize, min((index + 1) * cache.blocksize, cache.size)
-            cache.cache[block_start:block_end] = cache.fetcher(block_start, block_end)
-            cache.blocks.add(index)
-    return bytes(cache.cache[start:end])
+class _MappedCache(MMapCache):  # type: ignore[misc]
+    """MMapCache records a block before it has the bytes, also one beyond the size."""
+
+    def _fetch(self, start: int, end: int) -> bytes:
+        end = min(end, self.size)
+        if start >= end:
+            return b""
+        for index in range(start // self.blocksize, (end - 1) // self.blocksize + 1):
+            if index not in self.blocks:
+                block_start, block_end = index * self.blocksize, min((index + 1) * self.blocksize, self.size)
+                self.cache[block_start:block_end] = self.fetcher(block_start, block_end)
+                self.blocks.add(index)
+        return bytes(self.cache[start:end])
 
 
 class CachingReader(AbstractBufferedFile):  # type: ignore[misc]
@@ -454,7 +455,8 @@ class CachingReader(AbstractBufferedFile):  # type: ignore[misc]
     def cache(self, cache: Any) -> None:
         """fsspec's blockcache assigns its cache after the open."""
         if isinstance(cache, MMapCache):
-            cache._fetch = functools.partial(_fetch_mapped_range, cache)
+            # A method bound to the instance would be a cycle, which keeps the descriptor after the close.
+            cache.__class__ = _MappedCache
         self._cache = cache
 
     def _fetch_range(self, start: int, end: int) -> bytes:

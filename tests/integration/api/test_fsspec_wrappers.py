@@ -1,12 +1,14 @@
 """Failed reads below the wrappers of fsspec."""
 
+import gc
 import io
 import tarfile
+import weakref
 import zipfile
 
 import pytest
 
-from api_environment import fsspec, ridgefs
+from api_environment import connect_file_system, fsspec, ridgefs
 from harness import wait_until
 
 # It exceeds the buffers of the archive modules.
@@ -75,3 +77,16 @@ def test_block_cache_records_only_the_blocks_that_it_has(start_cluster, tmp_path
     wait_until(lambda: cluster.run("cat", "ridge:/file", exit_code=None).returncode == 0, "the server is up")
     assert read_range(len(CONTENTS) - 8, 2 * len(CONTENTS)) == b"contents"
     assert read_range(0, -1) == CONTENTS
+
+
+def test_close_releases_a_mapped_cache_without_garbage_collection(shared_cluster, store_directory):
+    fs, path = connect_file_system(shared_cluster), f"{store_directory}/file"
+    fs.pipe(path, CONTENTS)
+    gc.disable()
+    try:
+        with fs.open(path, cache_type="mmap") as file:
+            assert file.read() == CONTENTS
+            mapping = weakref.ref(file.cache.cache)
+        assert mapping() is None
+    finally:
+        gc.enable()
