@@ -42,6 +42,8 @@ std::optional<MountScope> find_mount_scope(dev_t device_id, const std::string& m
     if (parent->parent_id == parent->mount_id) return std::nullopt;
     parent = std::ranges::find(entries, parent->parent_id, &MountEntry::mount_id);
     if (parent == entries.end()) return std::nullopt;
+    // As with a container's volume at `mount_point`, the covered mount decides the propagation.
+    if (parent->path == mount_point && (parent->is_shared || parent->is_slave)) return std::nullopt;
   } while (parent->path == mount_point);
   struct stat status{};
   if (::stat("/proc/self/ns/mnt", &status) != 0) return std::nullopt;

@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from harness import make_command, wait_until
+from known_issues import check_outcome, mark_known_issue
 from lock_holder_scripts import (HOLDER_SCRIPT, LOCK, LOCK_INTO_SOCKET, MAP, STORE_INTO_CACHED_PAGE, WRITE,
                                  resume_holder)
 from lock_support import take_lock
@@ -243,3 +244,70 @@ def test_lost_lock_does_not_fence_the_mount_of_another_container(start_cluster, 
         run_next_holder(cluster.mount())
         mount_in_foreground(cluster, mount_point)
         assert try_mkdir(mount_point / "unrelated")
+
+
+def mount_volume(stack, directory, propagation):
+    """Returns a mount point in a new tmpfs at `directory`."""
+    directory.mkdir()
+    run_program("mount", "--types", "tmpfs", f"--make-{propagation}", "tmpfs", directory)
+    stack.callback(run_program, "umount", "--lazy", "--no-canonicalize", directory)
+    (directory / "mount").mkdir()
+    return directory / "mount"
+
+
+def create_namespace(stack, script="", *arguments):
+    """Returns the prefix for commands in a new mount namespace, which `script` sets up."""
+    process = stack.enter_context(subprocess.Popen(
+        ["unshare", "--mount", "--propagation", "unchanged", "sh", "-ec", f"{script}\necho; cat", "sh",
+         *arguments], stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+    assert process.stdout.readline()
+    return ["nsenter", "--mount", "--target", str(process.pid)]
+
+
+def mount_in_namespace(stack, cluster, prefix, mount_point):
+    process = stack.enter_context(subprocess.Popen([*prefix, *make_command("mount", "-f", mount_point)],
+                                                   env=cluster.environment))
+    stack.callback(process.terminate)
+    wait_until(lambda: subprocess.call([*prefix, "test", "-e", mount_point / "lock"]) == 0, "it is mounted")
+    return process
+
+
+@requires_root
+def test_restart_of_a_container_with_a_volume_at_the_mount_point_fences_a_holder(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1)
+    directory = cluster.mount()
+    (directory / "lock").touch()
+    with contextlib.ExitStack() as stack:
+        host_path = mount_volume(stack, tmp_path / "host", "shared")
+        container_path = mount_volume(stack, tmp_path / "container", "private")
+        first_prefix, second_prefix = (
+            create_namespace(stack, 'mount --bind "$1" "$2"', host_path, container_path) for _ in range(2))
+        mount_process = mount_in_namespace(stack, cluster, first_prefix, container_path)
+        holder = start_holder(stack, host_path, LOCK, f"os.chdir(sys.argv[1]); {WRITE}")
+        mount_process.terminate()
+        mount_process.wait()
+        mount_in_namespace(stack, cluster, second_prefix, container_path)
+        run_next_holder(directory)
+        assert holder.communicate("\n")[0] == "EIO\n"
+    assert (directory / "data").read_bytes() == b"next"
+
+
+@requires_root
+@mark_known_issue("a mount takes over no lock from a mount that its private namespace has copied")
+def test_remount_in_a_copied_namespace_fences_a_holder(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1)
+    directory = cluster.mount()
+    with contextlib.ExitStack() as stack:
+        mount_point = mount_volume(stack, tmp_path / "volume", "private")
+        mount_process = mount_in_foreground(cluster, mount_point)
+        first_source = ("import ctypes; os.chdir('/'); assert ctypes.CDLL(None).unshare(0x20000) == 0;"
+                        f"os.chdir(sys.argv[1]); {LOCK}")  # The flag is CLONE_NEWNS.
+        holder = start_holder(stack, mount_point, first_source, f"os.chdir(sys.argv[1]); {WRITE}")
+        prefix = ["nsenter", "--mount", "--target", str(holder.pid)]
+        mount_process.terminate()
+        mount_process.wait()
+        run_program(*prefix, "umount", "--lazy", "--no-canonicalize", mount_point)
+        mount_in_namespace(stack, cluster, prefix, mount_point)
+        run_next_holder(directory)
+        holder.communicate("\n")
+    check_outcome((directory / "data").read_bytes(), b"next")
