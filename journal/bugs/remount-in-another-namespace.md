@@ -10,4 +10,9 @@ Found by a model-run check of [the fix for unrelated containers](lost-lock-fence
 
 **Test.** `test_restart_of_a_container_with_a_volume_at_the_mount_point_fences_a_holder`.
 
-**Cost.** Containers with such a volume at the same path share their lost locks, as in 0.5.0.
+**A second case.** A holder ran in a private copy of the mount's namespace, and a new mount there repaired its path. The scopes ignored that a new namespace copies the existing mounts.
+A mount now drops its scope at the first lock request from another namespace (`test_remount_in_a_copied_namespace_fences_a_holder`).
+
+**What stays.** A holder that changes its namespace after the lock request, and a parent mount that becomes shared between the two mounts. 0.5.0 fenced both.
+
+**Cost.** A mount without a scope shares its lost locks with all containers at its path, as in 0.5.0. A mount with one calls `stat` for each lock request.

@@ -27,6 +27,14 @@ std::string select_config_path(const GlobalOptions& global, const Operand& first
   return ::access(path.c_str(), R_OK) == 0 && load_client_config(path) ? path : "";
 }
 
+// `config_path` is empty for RIDGE_CONFIG, and may be relative.
+bool uses_mount_key(const std::string& config_path, const Operand& operand) {
+  const Result<std::string> path = find_client_config(config_path);
+  std::error_code error;
+  return path && ::access(path->c_str(), R_OK) == 0 &&
+         std::filesystem::equivalent(*path, operand.mount_config_path, error);
+}
+
 // Asks the mount of the longest prefix of `path` that answers. It blocks.
 Result<MountFences> query_mount_fences(std::filesystem::path path) {
   while (true) {
@@ -135,7 +143,7 @@ Task<Status> FileBatch::connect_and_run(const Body& body) {
   const std::string config_path = select_config_path(global_, *first_operand);
   // With the mount's key the command acts for that mount's processes, which may lose a lock.
   MountFences mount;
-  if (options_.is_mutating && !config_path.empty() && config_path == first_operand->mount_config_path) {
+  if (options_.is_mutating && uses_mount_key(config_path, *first_operand)) {
     RIDGE_CO_ASSIGN(mount, co_await run_blocking(std::bind_front(query_mount_fences, first_operand->text)));
   }
   const bool is_mounted = !first_operand->mount_config_path.empty() || first_operand->error;

@@ -30,6 +30,12 @@ std::optional<uint64_t> find_entry_id(dev_t device_id) {
   return std::nullopt;
 }
 
+std::optional<uint64_t> read_namespace_id(pid_t thread_id) {
+  struct stat status{};
+  if (::stat(fmt::format("/proc/{}/ns/mnt", thread_id).c_str(), &status) != 0) return std::nullopt;
+  return status.st_ino;
+}
+
 std::optional<MountScope> find_mount_scope(dev_t device_id, const std::string& mount_point) {
   const std::vector<MountEntry> entries = read_mount_entries(::getpid());
   const auto mount = std::ranges::find_if(entries, [&](const MountEntry& entry) {
@@ -45,9 +51,9 @@ std::optional<MountScope> find_mount_scope(dev_t device_id, const std::string& m
     // As with a container's volume at `mount_point`, the covered mount decides the propagation.
     if (parent->path == mount_point && (parent->is_shared || parent->is_slave)) return std::nullopt;
   } while (parent->path == mount_point);
-  struct stat status{};
-  if (::stat("/proc/self/ns/mnt", &status) != 0) return std::nullopt;
-  return MountScope{status.st_ino, parent->device_id, parent->is_shared, parent->is_slave};
+  const std::optional<uint64_t> namespace_id = read_namespace_id(::getpid());
+  if (!namespace_id) return std::nullopt;
+  return MountScope{*namespace_id, parent->device_id, parent->is_shared, parent->is_slave};
 }
 
 bool may_propagate(const MountScope& source, const MountScope& destination) {
@@ -69,6 +75,10 @@ Result<MountIdentity> identify_mount(const std::string& mount_point) {
   const dev_t device_id = read_device_id(mount_point);
   return MountIdentity{XXH3_64bits(location.data(), location.size()), device_id,
                        find_entry_id(device_id).value_or(0), find_mount_scope(device_id, mount_point)};
+}
+
+bool is_thread_in_scope(pid_t thread_id, const MountScope& scope) {
+  return read_namespace_id(thread_id) == scope.namespace_id;
 }
 
 bool may_mount_be_in_use(const MountIdentity& own_mount, const MountIdentity& earlier_mount) {

@@ -432,6 +432,11 @@ void NamespaceClient::stop_lock_confirmations() {
   lock_confirmations_.cancel_all();
 }
 
+void NamespaceClient::clear_mount_scope() {
+  mount_.scope.reset();
+  next_registration_time_ = TimePoint::min();
+}
+
 MountIdentity NamespaceClient::get_mount_identity() const {
   MountIdentity mount = mount_;
   if (!is_feature_enabled(Feature::kFormatVersion6, caller_.get_connection().get_map()->format_version))
@@ -447,7 +452,8 @@ Task<Status> NamespaceClient::register_lock_holder(Credentials credentials) {
   const ShardId shard_id =
       get_location_shard(mount_.location_id, caller_.get_connection().get_map()->get_shard_count());
   RIDGE_CO_TRY(co_await caller_.send_mutation(shard_id, request, /*is_fenced=*/false));
-  next_registration_time_ = get_time() + kRegistrationInterval;
+  // After a concurrent clear_mount_scope(), the shard still has the scope.
+  if (mount_.scope || !request.mount.scope) next_registration_time_ = get_time() + kRegistrationInterval;
   co_return {};
 }
 

@@ -195,6 +195,21 @@ def test_lock_of_a_detached_mount_fences_the_next_one(start_cluster, mount_point
     assert (directory / "data").read_bytes() == b"next"
 
 
+@pytest.mark.parametrize("is_relative", [False, True], ids=["variable", "relative-path"])
+def test_restart_fences_a_command_that_names_the_mount_config(start_cluster, mount_point, is_relative):
+    cluster = start_cluster(storage_count=1)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    options = ["--config", os.path.relpath(cluster.environment["RIDGE_CONFIG"])] if is_relative else []
+    with contextlib.ExitStack() as stack:
+        start_holder(stack, mount_point, LOCK, "")
+        restart_mount(cluster, mount_process, mount_point)
+        run_next_holder(directory)
+        command = subprocess.run(make_command("rm", *options, mount_point / "data"), env=cluster.environment,
+                                 stderr=subprocess.PIPE, check=False)
+    assert b"has taken a lock" in command.stderr
+    assert (directory / "data").read_bytes() == b"next"
+
+
 CONTAINER_SCRIPT = """
 import fcntl, os, subprocess, sys, time
 mount = subprocess.Popen(sys.argv[1:])
@@ -292,16 +307,23 @@ def test_restart_of_a_container_with_a_volume_at_the_mount_point_fences_a_holder
     assert (directory / "data").read_bytes() == b"next"
 
 
+# The flag is CLONE_NEWNS.
+UNSHARE = "import ctypes; assert ctypes.CDLL(None).unshare(0x20000) == 0"
+
+
 @requires_root
-@mark_known_issue("a mount takes over no lock from a mount that its private namespace has copied")
-def test_remount_in_a_copied_namespace_fences_a_holder(start_cluster, tmp_path):
+@pytest.mark.parametrize("first_source", [
+    pytest.param(f"{UNSHARE}; {LOCK}", id="first-lock"),
+    pytest.param(f"fcntl.flock(lock_file(open_lock_file()), fcntl.LOCK_UN); {UNSHARE}; {LOCK}",
+                 id="later-lock"),
+    pytest.param(f"{LOCK}; {UNSHARE}", id="earlier-lock",
+                 marks=mark_known_issue("a remount does not fence a holder that has changed its namespace"))])
+def test_remount_in_a_copied_namespace_fences_a_holder(start_cluster, tmp_path, first_source):
     cluster = start_cluster(storage_count=1)
     directory = cluster.mount()
     with contextlib.ExitStack() as stack:
         mount_point = mount_volume(stack, tmp_path / "volume", "private")
         mount_process = mount_in_foreground(cluster, mount_point)
-        first_source = ("import ctypes; os.chdir('/'); assert ctypes.CDLL(None).unshare(0x20000) == 0;"
-                        f"os.chdir(sys.argv[1]); {LOCK}")  # The flag is CLONE_NEWNS.
         holder = start_holder(stack, mount_point, first_source, f"os.chdir(sys.argv[1]); {WRITE}")
         prefix = ["nsenter", "--mount", "--target", str(holder.pid)]
         mount_process.terminate()
@@ -311,3 +333,30 @@ def test_remount_in_a_copied_namespace_fences_a_holder(start_cluster, tmp_path):
         run_next_holder(directory)
         holder.communicate("\n")
     check_outcome((directory / "data").read_bytes(), b"next")
+
+
+@pytest.mark.slow
+@mark_known_issue("a command renews the locks that its mount had at its start", is_deterministic=False)
+def test_running_command_does_not_keep_the_lock_of_a_dead_holder(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=1)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    # One removal a second takes twice the session timeout.
+    names = [f"tree-{index}" for index in range(60)]
+    for name in names:
+        (directory / name / "directory").mkdir(parents=True)
+    with contextlib.ExitStack() as stack:
+        holder = start_holder(stack, mount_point, LOCK, "")
+        command = stack.enter_context(subprocess.Popen(
+            make_command("rm", "-r", "--files-from", "-", mount_point / names[0]), env=cluster.environment,
+            stdin=subprocess.PIPE, bufsize=0))
+        wait_until(lambda: not (directory / names[0]).exists(), "the command has removed a tree")
+        restart_mount(cluster, mount_process, mount_point, is_killed=True)
+        holder.communicate("\n")
+        waiter = stack.enter_context(subprocess.Popen(["flock", directory / "lock", "true"]))
+        stack.callback(waiter.kill)
+        for name in names[1:]:
+            command.stdin.write(f"{mount_point / name}\n".encode())
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                waiter.wait(1)
+                break
+        check_outcome(waiter.poll(), 0)
