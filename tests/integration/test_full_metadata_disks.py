@@ -101,6 +101,27 @@ def test_removal_on_a_full_metadata_disk_can_be_restored(start_cluster, tmp_path
         assert cluster.read_file("/kept") == b"results"
 
 
+@requires_loop_devices
+def test_large_removal_on_a_full_metadata_disk_skips_the_trash(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1, meta_count=1, has_trash=True)
+    cluster.run_local("kill", "meta-0")
+    disk = cluster.directory / "meta-0"
+    (disk / "reserve").unlink(missing_ok=True)
+    with move_to_disk_image(disk, tmp_path / "image", 400 << 20):
+        cluster.run_local("start", "meta-0")
+        (tmp_path / "links").mkdir()
+        for index in range(1200):
+            (tmp_path / "links" / str(index)).symlink_to("x" * 4000)
+        cluster.run("cp", "-r", tmp_path / "links", "ridge:/links")
+        space = os.statvfs(disk)
+        with open(disk / "filler", "wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, (space.f_bavail - space.f_blocks // 8) * space.f_frsize)
+        wait_until(lambda: cluster.get_status()["full_meta_nodes"], "the disk is full")
+        cluster.run("rm", "-r", "ridge:/links")
+        # All links are on the shard of their directory, which accepts 1 MiB of them.
+        assert 0 < len(list_trash(cluster, "ridge:/")) <= (1 << 20) // 4000
+
+
 def fill_disk(disk):
     with contextlib.suppress(OSError), open(disk / "filler", "ab", buffering=0) as filler:
         while filler.write(bytes(1024)):

@@ -136,27 +136,42 @@ def test_descriptor_of_a_removed_directory_is_usable_after_a_stat(roots: Directo
 
 
 @requires_root
-@mark_known_issue("without access to the caller, a call on a removed directory can give ESTALE")
+@pytest.mark.parametrize("name", DESCRIPTOR_CALLS)
 def test_uninspectable_caller_uses_the_descriptor_of_a_removed_directory(shared_cluster, directories,
-                                                                         tmp_path):
+                                                                         tmp_path, name):
+    call, expected_result = DESCRIPTOR_CALLS[name]
     with mount_without_caller_access(shared_cluster, tmp_path / "mount") as mount_point:
         path = mount_point / directories[0].name / "directory"
         path.mkdir()
-        with open_descriptor(path, os.O_RDONLY) as descriptor:
+        with contextlib.chdir("/"), open_descriptor(path, os.O_RDONLY) as descriptor:
             path.stat()
             run_program("rmdir", path)
-            check_outcome(get_result(os.fchmod, descriptor, 0o700), "ok")
+            assert get_result(call, descriptor) == expected_result
 
 
-@mark_known_issue("a rename into a descendant that another client has removed gives EINVAL instead of ENOENT")
-def test_rename_into_a_removed_descendant_gives_enoent(directories: Directories) -> None:
-    source = directories[0] / "source"
+def test_rename_into_a_removed_descendant_gives_enoent(roots: Directories) -> None:
+    check_rename_into_removed_descendant(roots)
+
+
+@requires_root
+@pytest.mark.parametrize("mode", ["noleases", "leases"])
+def test_uninspectable_rename_into_a_removed_descendant_gives_enoent(shared_cluster, directories, tmp_path,
+                                                                     mode):
+    with mount_without_caller_access(shared_cluster, tmp_path / "mount", "-o", mode) as mount_point:
+        check_rename_into_removed_descendant((mount_point / directories[0].name, directories[1]))
+
+
+def check_rename_into_removed_descendant(roots: Directories) -> None:
+    source = roots[0] / "source"
     (source / "descendant").mkdir(parents=True)
-    with open_descriptor(source / "descendant", os.O_RDONLY) as descriptor:
-        (directories[1] / "source/descendant").rmdir()
-        result = get_result(lambda: os.rename(source, "name", dst_dir_fd=descriptor))
-    assert result in ("EINVAL", "ENOENT")
-    check_outcome(result, "ENOENT")
+    with contextlib.chdir(source), open_descriptor(source / "descendant", os.O_RDONLY) as descriptor:
+        assert get_result(lambda: os.rename(source, "name", dst_dir_fd=descriptor)) == "EINVAL"
+        (roots[1] / "source/descendant").rmdir()
+        for _ in range(2):
+            assert get_result(lambda: os.rename(source, "name", dst_dir_fd=descriptor)) == "ENOENT"
+            assert os.fstat(descriptor).st_nlink == 0
+        source.stat()
+        assert Path.cwd() == source
 
 
 NAME_CALLS = {
@@ -232,3 +247,23 @@ def test_own_rename_keeps_a_working_directory_whose_name_was_reused(roots: Direc
             (root / "run").rename(root / "done")
             (root / "done").stat()
             assert Path.cwd() == root / "done"
+
+
+@mark_known_issue("repeated moves beside a rename can fail the retry of a lookup", is_deterministic=False)
+def test_o_path_open_of_a_moving_directory_gives_no_estale(roots: Directories) -> None:
+    for name in ("first/directory", "second", "third/local"):
+        (roots[1] / name).mkdir(parents=True)
+
+    def open_paths(_: int) -> set[str]:
+        return {get_result(lambda path: os.close(os.open(path, os.O_PATH)), roots[0] / name / "directory")
+                for name in ("first", "second") * (CALL_COUNT // 2)}
+
+    def make_moves(first: Path, second: Path) -> list[Callable[[], object]]:
+        return [lambda: first.rename(second), lambda: second.rename(first)]
+
+    with (repeat_in_background(*make_moves(roots[1] / "first/directory", roots[1] / "second/directory")),
+          repeat_in_background(*make_moves(roots[0] / "third/local", roots[0] / "first/local")),
+          ThreadPoolExecutor(WORKER_COUNT) as pool):
+        results = set().union(*pool.map(open_paths, range(WORKER_COUNT)))
+    assert results <= {"ok", "ENOENT", "ESTALE"}
+    check_outcome("ESTALE" in results, False)
