@@ -128,6 +128,9 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [811](811-overwrites-in-the-buffer.md) Overwrites in the write buffer
 - [815](815-quarantined-files.md) Failed checks outside requests
 - [816](816-progress-on-the-targets.md) The targets expose a sole voter's old disk
+- [845](845-sufficient-answers.md) Which targets can vouch for a sole voter's disk
+- [846](846-absence-records.md) A voter without a replica
+- [850](850-removal-of-damaged-inodes.md) The removal of a damaged inode
 
 ## Namespace, sessions, leases and locks
 
@@ -170,6 +173,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [791](791-trash-purge-rounds.md) A round of trash purges waits only for its own deletions
 - [795](795-speed-of-a-removal.md) The speed of a removal, alone and beside a burst
 - [801](801-shares-of-shared-state.md) A share of the space, the trash and the audit log for each user
+- [855](855-quota-errors-in-write.md) Quota errors come from `write`
 
 ## The mount
 
@@ -217,6 +221,8 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [800](800-fences-for-each-user.md) Fence a lock's users, not its mount
 - [805](805-walk-steps-without-handlers.md) Steps of a path walk without a handler
 - [806](806-no-polling-between-slow-calls.md) No polling for callers that mostly wait
+- [830](830-descendants-of-a-lock-user.md) A lock covers the descendants of its user
+- [865](865-moves-that-no-request-confirms.md) Moves of a directory's node that no request confirms
 
 ## Security
 
@@ -267,6 +273,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [810](810-counts-of-a-small-file.md) What a small file costs the metadata nodes (H0, H3, H11)
 - [820](820-where-the-time-goes.md) Where the time goes after the speed work
 - [821](821-checkpoint-runs.md) Checkpoint runs of 5d4209b6 and 7ffb4314
+- [870](870-open-overload-issues.md) 870. Four issues of overload that stay open
 
 ## Simulation and independent checks
 
