@@ -64,6 +64,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void accept_discarded_stores(const Caller& caller);
   // True if bytes of `caller` were discarded, and none of its calls has returned the error yet.
   bool has_unreported_failure(const Caller& caller) const;
+  uint64_t get_failure_count() const { return failure_count_; }
   // Returns the last failed save since the caller was added. That of a mount must have lost bytes.
   Status check_failure(const Caller& caller) const;
   // The same, and the failure counts as reported. It also consumes the caller's `release_notice_ids_`.

@@ -311,6 +311,8 @@ void OpenFile::accept_discarded_stores() { handle_->writer->accept_discarded_sto
 
 void OpenFile::stop_reporting() { handle_->writer->remove_caller(handle_->caller); }
 
+uint64_t OpenFile::get_failure_count() const { return handle_->writer->get_failure_count(); }
+
 Status OpenFile::check_failure() const { return handle_->writer->check_failure(handle_->caller); }
 
 void OpenFile::record_sync_error() { handle_->writer->record_sync_error(handle_->caller); }

@@ -122,6 +122,8 @@ class OpenFile {
   Task<Status> sync(SyncCall call = {});
   // The same for a result that may not reach the application: a failed save still needs a report or a flag.
   Task<Status> sync_without_report(SyncCall call = {SyncKind::kImplicit});
+  // Returns the number of the file's failed saves on this client, with the bytes of any handle.
+  uint64_t get_failure_count() const;
   // Returns the failed save that fails all later writes of this handle.
   Status check_failure() const;
   // Returns the failed save that sync_without_report() has returned, which then counts as reported.

@@ -115,7 +115,7 @@ Task<> report_write_error(Request& request, FileHandle& handle, DirectTransfer t
       request.get_inspector().read_thread_kind(transfer.thread_id) != ThreadKind::kUser;
   if (request.is_abandoned()) co_return;
   if (is_asynchronous) {
-    handle.has_unconfirmed_report = true;
+    handle.unconfirmed_failure_count = handle.file.get_failure_count();
   } else {
     std::ignore = handle.file.report_failure();
   }
@@ -473,7 +473,7 @@ Task<Status> handle_fsync(Request& request, uint64_t handle_id) {
   if (request.get_inspector().read_thread_kind(request.get_thread_id()) == ThreadKind::kUser) {
     std::ignore = handle->file.report_failure();
   } else {
-    handle->has_unconfirmed_report = true;
+    handle->unconfirmed_failure_count = handle->file.get_failure_count();
   }
   handle->file.accept_discarded_stores();
   co_return status;
@@ -505,7 +505,7 @@ Task<Status> handle_flush(Request& request, uint64_t handle_id, uint64_t owner_i
   record_handle_use(request.get_context(), *handle, handle_id);
   if (handle->flush_outlook == FlushOutlook::kExpected) handle->flush_outlook = FlushOutlook::kUnchecked;
   // The exit of a killed submitter sends the first FLUSH after that reply.
-  if (std::exchange(handle->has_unconfirmed_report, false) &&
+  if (std::exchange(handle->unconfirmed_failure_count, std::nullopt) == handle->file.get_failure_count() &&
       request.get_inspector().has_descriptor_table(request.get_thread_id()))
     std::ignore = handle->file.report_failure();
   request.get_context().page_cache.get_forced_sizes().record_thread_request(handle->leased_inode_id,

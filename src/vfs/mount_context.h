@@ -85,8 +85,9 @@ struct FileHandle {
   uint32_t opening_user_id = 0;
   InodeId leased_inode_id{};      // That of `file`.
   bool has_failed_write = false;  // True if a write has failed, and no truncation has followed.
-  // The reply to an asynchronous request had a failed save. Its process may not have lived to get it.
-  bool has_unconfirmed_report = false;
+  // OpenFile::get_failure_count() when the reply to an asynchronous request had a failed save. Its process
+  // may not have lived to get it.
+  std::optional<uint64_t> unconfirmed_failure_count;
   FlushOutlook flush_outlook = FlushOutlook::kExpected;
   IncompleteAppend incomplete_append;
   Semaphore write_mutex{1};  // The kernel sends all requests of one asynchronous write at once.

@@ -308,6 +308,26 @@ expect_failure(os.close, descriptor)
     assert cluster.run_json("lost", "list") == []
 
 
+def test_libaio_error_is_no_report_of_a_later_failure(cluster, mount_point):
+    mount_process = mount_in_foreground(cluster, mount_point)
+    source = SCRIPT_FUNCTIONS + """
+failed_descriptor = open_outside_quota(sys.argv[1], os.O_WRONLY)
+descriptor = open_outside_quota(sys.argv[1], os.O_WRONLY)
+os.pwrite(failed_descriptor, b"n" * 500_000, 4096)
+expect_failure(os.fsync, failed_descriptor)
+""" + SUBMIT_LIBAIO_FSYNC + """
+event = (ctypes.c_int64 * 4)()
+assert (libaio.io_getevents(context, one, one, event, None), event[2]) == (1, -errno.EDQUOT)
+os.pwrite(descriptor, b"n" * 500_000, 4096)
+# It waits for the second failure, which only the close of `descriptor` then returns to its writer.
+expect_failure(os.fsync, failed_descriptor)
+expect_failure(os.close, descriptor)
+"""
+    run_program(PYTHON, "-c", source, mount_point / "limited/file")
+    assert unmount_and_read(cluster, mount_point, mount_process) == OLD_CONTENTS
+    assert cluster.get_layout("/limited/file").get("failed_save") == "writes"
+
+
 def test_read_of_a_discarded_append_fails(start_cluster):
     cluster = start_cluster(storage_count=2, has_trash=True)
     root = cluster.mount()
