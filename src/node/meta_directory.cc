@@ -176,7 +176,12 @@ std::string select_node_name(const MetaNodeOptions& options, const ClusterMap& m
   for (const MetaNodeInfo& node : map.meta_nodes) {
     if (!node.is_removed && node.address == options.node.address) return node.name;
   }
-  if (const MetaNodeInfo* self = find_meta_node(map, node_id)) return self->name;
+  // A disk that has moved to this node's former address has taken over its name.
+  const MetaNodeInfo* self = find_meta_node(map, node_id);
+  const auto has_taken_name = [&](const MetaNodeInfo& node) {
+    return node.id != node_id && !node.is_removed && node.name == self->name;
+  };
+  if (self != nullptr && std::ranges::none_of(map.meta_nodes, has_taken_name)) return self->name;
   // A new host takes over the name of a node that is no longer listed, and thereby replaces it.
   const auto is_name_reserved = [&](const std::string& name) {
     return std::ranges::any_of(map.meta_nodes, [&](const MetaNodeInfo& node) {

@@ -113,6 +113,16 @@ def test_start_errors_name_their_cause(start_cluster: Callable[..., Cluster], tm
     check_error(meta, directory, b"has format version 99")
 
 
+def start_unnamed_node(cluster, config_path, address, disk_name, log_directory) -> None:
+    log_path = log_directory / f"{disk_name}.log"
+    with log_path.open("w") as log:
+        process = cluster.spawn("meta", "--config", config_path, "--address", address,
+                                "--data", cluster.directory / disk_name, stderr=log)
+    wait_until(lambda: process.poll() is not None or " serves " in log_path.read_text(),
+               f"the node of {disk_name} has exited or registered")
+    assert process.poll() is None, log_path.read_text()
+
+
 @pytest.mark.parametrize("has_empty_disk", [False, True])
 def test_default_names_survive_the_removal_of_a_meta_entry(start_cluster, tmp_path, has_empty_disk):
     cluster = start_cluster(storage_count=1, meta_count=4, has_trash=True)
@@ -124,13 +134,7 @@ def test_default_names_survive_the_removal_of_a_meta_entry(start_cluster, tmp_pa
         setting = f"meta = {json.dumps(list(addresses.values()))}"
         unnamed_path = config_path.with_name("unnamed.toml")
         unnamed_path.write_text(re.sub(r"(?m)^meta = .*$", setting, config_path.read_text()))
-        log_path = tmp_path / f"{name}.log"
-        with log_path.open("w") as log:
-            process = cluster.spawn("meta", "--config", unnamed_path, "--address", addresses[name],
-                                    "--data", cluster.directory / name, stderr=log)
-        wait_until(lambda: process.poll() is not None or " serves " in log_path.read_text(),
-                   f"{name} has exited or registered")
-        assert process.poll() is None
+        start_unnamed_node(cluster, unnamed_path, addresses[name], name, tmp_path)
         cluster.run("metadata", "wait")
         nodes = cluster.run_json("metadata", "list")
         assert {node["name"]: node["address"] for node in nodes if node["state"] != "removed"} == addresses
@@ -143,3 +147,14 @@ def test_default_names_survive_the_removal_of_a_meta_entry(start_cluster, tmp_pa
     start_without_name("meta-3")
     addresses["meta-4"] = free_address
     start_without_name("meta-4")
+
+
+def test_nodes_with_default_names_exchange_their_disks(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1, meta_count=5, has_trash=True)
+    addresses = {node["name"]: node["address"] for node in cluster.run_json("metadata", "list")}
+    cluster.run_local("kill", "meta-3", "meta-4")
+    for name, disk_name in (("meta-3", "meta-4"), ("meta-4", "meta-3")):
+        start_unnamed_node(cluster, cluster.directory / "node.toml", addresses[name], disk_name, tmp_path)
+    cluster.run("metadata", "wait")
+    nodes = cluster.run_json("metadata", "list")
+    assert {node["name"]: node["address"] for node in nodes if node["state"] == "up"} == addresses
