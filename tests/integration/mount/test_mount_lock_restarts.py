@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from harness import make_command, wait_until
+from known_issues import check_outcome, mark_known_issue
 from lock_holder_scripts import (HOLDER_SCRIPT, LOCK, LOCK_INTO_SOCKET, MAP, STORE_INTO_CACHED_PAGE, WRITE,
                                  resume_holder)
 from lock_support import take_lock
@@ -194,6 +195,21 @@ def test_lock_of_a_detached_mount_fences_the_next_one(start_cluster, mount_point
     assert (directory / "data").read_bytes() == b"next"
 
 
+@pytest.mark.parametrize("is_relative", [False, True], ids=["variable", "relative-path"])
+def test_restart_fences_a_command_that_names_the_mount_config(start_cluster, mount_point, is_relative):
+    cluster = start_cluster(storage_count=1)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    options = ["--config", os.path.relpath(cluster.environment["RIDGE_CONFIG"])] if is_relative else []
+    with contextlib.ExitStack() as stack:
+        start_holder(stack, mount_point, LOCK, "")
+        restart_mount(cluster, mount_process, mount_point)
+        run_next_holder(directory)
+        command = subprocess.run(make_command("rm", *options, mount_point / "data"), env=cluster.environment,
+                                 stderr=subprocess.PIPE, check=False)
+    assert b"has taken a lock" in command.stderr
+    assert (directory / "data").read_bytes() == b"next"
+
+
 CONTAINER_SCRIPT = """
 import fcntl, os, subprocess, sys, time
 mount = subprocess.Popen(sys.argv[1:])
@@ -243,3 +259,104 @@ def test_lost_lock_does_not_fence_the_mount_of_another_container(start_cluster, 
         run_next_holder(cluster.mount())
         mount_in_foreground(cluster, mount_point)
         assert try_mkdir(mount_point / "unrelated")
+
+
+def mount_volume(stack, directory, propagation):
+    """Returns a mount point in a new tmpfs at `directory`."""
+    directory.mkdir()
+    run_program("mount", "--types", "tmpfs", f"--make-{propagation}", "tmpfs", directory)
+    stack.callback(run_program, "umount", "--lazy", "--no-canonicalize", directory)
+    (directory / "mount").mkdir()
+    return directory / "mount"
+
+
+def create_namespace(stack, script="", *arguments):
+    """Returns the prefix for commands in a new mount namespace, which `script` sets up."""
+    process = stack.enter_context(subprocess.Popen(
+        ["unshare", "--mount", "--propagation", "unchanged", "sh", "-ec", f"{script}\necho; cat", "sh",
+         *arguments], stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+    assert process.stdout.readline()
+    return ["nsenter", "--mount", "--target", str(process.pid)]
+
+
+def mount_in_namespace(stack, cluster, prefix, mount_point):
+    process = stack.enter_context(subprocess.Popen([*prefix, *make_command("mount", "-f", mount_point)],
+                                                   env=cluster.environment))
+    stack.callback(process.terminate)
+    wait_until(lambda: subprocess.call([*prefix, "test", "-e", mount_point / "lock"]) == 0, "it is mounted")
+    return process
+
+
+@requires_root
+def test_restart_of_a_container_with_a_volume_at_the_mount_point_fences_a_holder(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1)
+    directory = cluster.mount()
+    (directory / "lock").touch()
+    with contextlib.ExitStack() as stack:
+        host_path = mount_volume(stack, tmp_path / "host", "shared")
+        container_path = mount_volume(stack, tmp_path / "container", "private")
+        first_prefix, second_prefix = (
+            create_namespace(stack, 'mount --bind "$1" "$2"', host_path, container_path) for _ in range(2))
+        mount_process = mount_in_namespace(stack, cluster, first_prefix, container_path)
+        holder = start_holder(stack, host_path, LOCK, f"os.chdir(sys.argv[1]); {WRITE}")
+        mount_process.terminate()
+        mount_process.wait()
+        mount_in_namespace(stack, cluster, second_prefix, container_path)
+        run_next_holder(directory)
+        assert holder.communicate("\n")[0] == "EIO\n"
+    assert (directory / "data").read_bytes() == b"next"
+
+
+# The flag is CLONE_NEWNS.
+UNSHARE = "import ctypes; assert ctypes.CDLL(None).unshare(0x20000) == 0"
+
+
+@requires_root
+@pytest.mark.parametrize("first_source", [
+    pytest.param(f"{UNSHARE}; {LOCK}", id="first-lock"),
+    pytest.param(f"fcntl.flock(lock_file(open_lock_file()), fcntl.LOCK_UN); {UNSHARE}; {LOCK}",
+                 id="later-lock"),
+    pytest.param(f"{LOCK}; {UNSHARE}", id="earlier-lock",
+                 marks=mark_known_issue("a remount does not fence a holder that has changed its namespace"))])
+def test_remount_in_a_copied_namespace_fences_a_holder(start_cluster, tmp_path, first_source):
+    cluster = start_cluster(storage_count=1)
+    directory = cluster.mount()
+    with contextlib.ExitStack() as stack:
+        mount_point = mount_volume(stack, tmp_path / "volume", "private")
+        mount_process = mount_in_foreground(cluster, mount_point)
+        holder = start_holder(stack, mount_point, first_source, f"os.chdir(sys.argv[1]); {WRITE}")
+        prefix = ["nsenter", "--mount", "--target", str(holder.pid)]
+        mount_process.terminate()
+        mount_process.wait()
+        run_program(*prefix, "umount", "--lazy", "--no-canonicalize", mount_point)
+        mount_in_namespace(stack, cluster, prefix, mount_point)
+        run_next_holder(directory)
+        holder.communicate("\n")
+    check_outcome((directory / "data").read_bytes(), b"next")
+
+
+@pytest.mark.slow
+@mark_known_issue("a command renews the locks that its mount had at its start", is_deterministic=False)
+def test_running_command_does_not_keep_the_lock_of_a_dead_holder(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=1)
+    mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
+    # One removal a second takes twice the session timeout.
+    names = [f"tree-{index}" for index in range(60)]
+    for name in names:
+        (directory / name / "directory").mkdir(parents=True)
+    with contextlib.ExitStack() as stack:
+        holder = start_holder(stack, mount_point, LOCK, "")
+        command = stack.enter_context(subprocess.Popen(
+            make_command("rm", "-r", "--files-from", "-", mount_point / names[0]), env=cluster.environment,
+            stdin=subprocess.PIPE, bufsize=0))
+        wait_until(lambda: not (directory / names[0]).exists(), "the command has removed a tree")
+        restart_mount(cluster, mount_process, mount_point, is_killed=True)
+        holder.communicate("\n")
+        waiter = stack.enter_context(subprocess.Popen(["flock", directory / "lock", "true"]))
+        stack.callback(waiter.kill)
+        for name in names[1:]:
+            command.stdin.write(f"{mount_point / name}\n".encode())
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                waiter.wait(1)
+                break
+        check_outcome(waiter.poll(), 0)
