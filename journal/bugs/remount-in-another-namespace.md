@@ -1,18 +1,22 @@
 # A remount in another mount namespace did not fence a lock holder
 
-Found by a model-run check of [the fix for unrelated containers](lost-lock-fences-another-container.md), before its release.
+Found by a model-run check of [the fix for unrelated containers](lost-lock-fences-another-container.md), before its release. 0.5.0 does not have it.
 
-**Symptom.** The mount ran in a container with a shared volume at its mount point. After a restart of that container, a former holder on the host overwrote the next holder's data.
+**Symptom.** A former holder overwrote the next holder's data, through a new mount at its path.
 
-**Cause.** A mount's scope described the mount that contains its path, and passed over the mounts that it covers. The volume, through which it propagates, is such a mount.
+**Cause.** The new mount took over no locks if the recorded scopes of the two mounts showed no propagation. That was wrong in four cases:
 
-**Fix.** A mount that covers a shared or slave mount has no scope, so it is related to all mounts at its path.
+| Case | What the scope missed |
+| --- | --- |
+| A container with a shared volume at the mount point restarts | The covered mount decides the propagation |
+| The holder locks in a private copy of the namespace, and a new mount there repairs its path | A new namespace copies the existing mounts |
+| The same, but the holder unshares after its lock request | The mount gets no request at `unshare` |
+| The parent mount becomes shared between the two mounts | The recorded flags are outdated |
 
-**Test.** `test_restart_of_a_container_with_a_volume_at_the_mount_point_fences_a_holder`.
+**Failed attempt.** Two special cases dropped the scope: for a mount that covers a shared one, and at a lock request from another namespace. They fixed only the first two rows.
 
-**A second case.** A holder ran in a private copy of the mount's namespace, and a new mount there repaired its path. The scopes ignored that a new namespace copies the existing mounts.
-A mount now drops its scope at the first lock request from another namespace (`test_remount_in_a_copied_namespace_fences_a_holder`).
+**Fix.** Scopes are removed. All mounts of one host and path share their lost locks, as in 0.5.0.
 
-**What stays.** A holder that changes its namespace after the lock request, and a parent mount that becomes shared between the two mounts. 0.5.0 fenced both.
+**Tests.** `test_restart_of_a_container_with_a_volume_at_the_mount_point_fences_a_holder`, `test_remount_in_a_copied_namespace_fences_a_holder` and `test_remount_after_the_parent_mount_becomes_shared_fences_a_holder`.
 
-**Cost.** A mount without a scope shares its lost locks with all containers at its path, as in 0.5.0. A mount with one calls `stat` for each lock request.
+**Cost.** A lost lock fences the mounts of unrelated containers at that path again.

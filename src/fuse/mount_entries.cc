@@ -31,10 +31,6 @@ std::vector<MountEntry> read_mount_entries(pid_t thread_id) {
     entry.is_unprivileged = absl::StrContains(line, " - fuse") &&
                             absl::StrContains(superblock_options, ",user_id=") &&
                             !absl::StrContains(superblock_options, ",user_id=0,");
-    // The spaces of paths are escaped.
-    const std::string_view mount_fields = std::string_view(line).substr(0, line.find(" - "));
-    entry.is_shared = mount_fields.find(" shared:") != std::string_view::npos;
-    entry.is_slave = mount_fields.find(" master:") != std::string_view::npos;
   }
   return entries;
 }

@@ -17,8 +17,6 @@ struct MountEntry {
   std::string path;       // From the thread's root directory.
   bool is_writable = false;
   bool is_unprivileged = false;  // A FUSE mount of a user other than root.
-  bool is_shared = false;
-  bool is_slave = false;
 };
 
 // Returns the mounts below the thread's root directory, or none if the thread cannot be inspected.

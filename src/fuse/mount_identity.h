@@ -8,10 +8,7 @@ namespace ridge {
 
 // Call it right after the mount. It sends no request to the file system.
 Result<MountIdentity> identify_mount(const std::string& mount_point);
-// False if the thread is in another mount namespace, or cannot be inspected.
-bool is_thread_in_scope(pid_t thread_id, const MountScope& scope);
 // False if the kernel has released `earlier_mount`, which each of its descriptors and mappings prevents.
-// Also false if it is in another container, whose paths do not lead to `own_mount`.
 bool may_mount_be_in_use(const MountIdentity& own_mount, const MountIdentity& earlier_mount);
 // For a new lock on `shard_id`. If `mount_point` leads to a later mount, it returns once that one's changes
 // carry the lock's fence. It blocks the calling thread.

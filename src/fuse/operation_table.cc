@@ -3,7 +3,6 @@
 #include <sys/file.h>
 
 #include "fuse/conversions.h"
-#include "fuse/mount_identity.h"
 #include "fuse/session.h"
 #include "vfs/dispatcher.h"
 
@@ -156,29 +155,20 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   };
 }
 
-void dispatch_setlk(fuse_req_t request, fuse_ino_t node, uint64_t handle_id, const FileLock& lock,
-                    bool should_wait) {
-  NamespaceClient& names = get_session(request).get_dispatcher().get_namespace();
-  // A new mount in the holder's namespace can replace its copy of this one, without any propagation.
-  if (const std::optional<MountScope>& scope = names.get_mount_scope();
-      scope && lock.mode != LockMode::kUnlocked && !is_thread_in_scope(fuse_req_ctx(request)->pid, *scope))
-    names.clear_mount_scope();
-  dispatch_request(request, node, &Dispatcher::start_setlk, handle_id, lock, should_wait);
-}
-
 void add_lock_operations(fuse_lowlevel_ops& operations) {
   operations.getlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file, struct flock* lock) {
     dispatch_request(request, node, &Dispatcher::start_getlk, to_file_lock(*lock, file->lock_owner));
   };
   operations.setlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file, struct flock* lock,
                         int should_wait) {
-    dispatch_setlk(request, node, file->fh, to_file_lock(*lock, file->lock_owner), should_wait != 0);
+    dispatch_request(request, node, &Dispatcher::start_setlk, file->fh, to_file_lock(*lock, file->lock_owner),
+                     should_wait != 0);
   };
   operations.flock = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* file, int operation) {
     FileLock lock{.kind = LockKind::kFlock, .owner_id = file->lock_owner};
     if ((operation & LOCK_SH) != 0) lock.mode = LockMode::kShared;
     if ((operation & LOCK_EX) != 0) lock.mode = LockMode::kExclusive;
-    dispatch_setlk(request, node, file->fh, lock, (operation & LOCK_NB) == 0);
+    dispatch_request(request, node, &Dispatcher::start_setlk, file->fh, lock, (operation & LOCK_NB) == 0);
   };
 }
 
