@@ -10,6 +10,7 @@ import pytest
 
 from api_environment import connect_file_system, fsspec, ridgefs
 from harness import wait_until
+from known_issues import check_outcome, mark_known_issue
 
 # It exceeds the buffers of the archive modules.
 CONTENTS = b"contents" * 20_000
@@ -90,3 +91,30 @@ def test_close_releases_a_mapped_cache_without_garbage_collection(shared_cluster
         assert mapping() is None
     finally:
         gc.enable()
+
+
+@mark_known_issue("fsspec's reference file system drops a failed read, or reports it as an OSError")
+def test_failed_read_of_a_reference_is_not_absence(start_cluster):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    cluster.write_file("/file", CONTENTS)
+    references = {"a": ["ridge:///file", 0, 8], "b": ["ridge:///file", 8, 8]}
+    chunks = fsspec.get_mapper("reference://", fo=references, remote_protocol="ridge",
+                               remote_options=make_options(cluster))
+    assert chunks.getitems(["a", "b"], on_error="omit") == {"a": b"contents", "b": b"contents"}
+    cluster.run_local("kill", "storage-0")
+    with pytest.raises(Exception, match="file") as failure:
+        chunks.getitems(["a", "b"], on_error="omit")
+    check_outcome(failure.type, ridgefs.ReadError)
+
+
+@mark_known_issue("a whole-file cache above an archive reports a failed read as an OSError")
+def test_failed_read_in_a_cached_archive_is_not_absence(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    cluster.write_file("/archive", make_zip_archive())
+    archive = fsspec.get_mapper("zip://::ridge:///archive", ridge=make_options(cluster)).fs
+    cache = fsspec.filesystem("simplecache", fs=archive, cache_storage=str(tmp_path))
+    assert cache.cat("a") == CONTENTS
+    cluster.run_local("kill", "storage-0")
+    with pytest.raises(Exception, match="archive") as failure:
+        cache.cat("b")
+    check_outcome(failure.type, ridgefs.ReadError)
