@@ -6,6 +6,7 @@ import os
 import time
 
 import pytest
+from known_issues import check_outcome, mark_known_issue
 from mount_support import expect_error
 
 LIMIT_BYTES = 1 << 20
@@ -56,3 +57,16 @@ def test_refused_extension_keeps_an_overwrite(directories, path):
         with expect_error(errno.EDQUOT):
             os.pwrite(descriptor, b"x", LIMIT_BYTES)
     assert (directories[1] / "file").read_bytes() == b"new"
+
+
+# The test passes if the background save precedes the writes to the second file.
+@mark_known_issue("an immediate save takes the room of another file's buffer", is_deterministic=False)
+def test_second_file_at_the_quota_keeps_the_writes_of_the_first(directories, path):
+    filler_path = directories[0] / "filler"
+    filler_path.touch()
+    with open_for_writing(path) as descriptor, open_for_writing(filler_path) as filler:
+        os.write(descriptor, BLOCK)
+        with expect_error(errno.EDQUOT):
+            for _ in range(LIMIT_BYTES // len(BLOCK) + 1):
+                os.write(filler, BLOCK)
+    check_outcome((directories[1] / "file").stat().st_size, len(BLOCK))
