@@ -30,9 +30,18 @@ constexpr Duration kRootRefreshTimeout = 2s;
 
 std::string generate_secret_name() { return fmt::format(".ridge-refresh-{:016x}", generate_secret_id()); }
 
-Task<bool> run_with_permit(Semaphore::Permit permit, Task<bool> task) {
+template <typename T>
+Task<T> run_with_permit(Semaphore::Permit permit, Task<T> task) {
   const Semaphore::Permit held_permit = std::move(permit);
   co_return co_await task;
+}
+
+// Once it has one of `permits`, `task` runs to its end even if the caller is cancelled.
+Task<> run_detached(TaskGroup& tasks, Semaphore& permits, Task<Status> task) {
+  Semaphore::Permit permit = co_await permits.acquire();
+  const auto status =
+      SharedResult<Status>::start_task(tasks, run_with_permit(std::move(permit), std::move(task)));
+  co_await status->wait();
 }
 
 }  // namespace
@@ -76,8 +85,9 @@ Task<> InodeRefresher::prepare_stat_reply(InodeId inode_id, uint64_t size) {
   const CachedInode& inode = inodes_.get_state(inode_id);
   const bool is_recent = inode.resize_time && get_time() - *inode.resize_time < kRecentResizeTime;
   if ((!is_recent && inode.resize_count == 0) || inode.find_size() == size) co_return;
-  const Semaphore::Permit permit = co_await stat_permits_.acquire();
-  co_await with_timeout(kResizeTimeout, run_refresh(inode_id, /*should_wait_for_resize=*/true));
+  // The thread stays blocked after the timeout, so it must keep its permit and its attempt.
+  co_await with_timeout(kResizeTimeout, run_detached(tasks_, stat_permits_,
+                                                     run_refresh(inode_id, /*should_wait_for_resize=*/true)));
 }
 
 Task<> InodeRefresher::ensure_kernel_size(InodeId inode_id, uint64_t size, pid_t thread_id) {
