@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <chrono>
 #include <fstream>
+#include <system_error>
 #include <thread>
 
 namespace ridge {
@@ -24,10 +25,15 @@ std::istringstream read_proc_file(pid_t thread_id, std::string_view file_name) {
     };
     read_file();
     if (error_number == EMFILE) {
-      // The limit applies to each descriptor table, and this thread gets an empty one.
-      std::thread([&] {
-        if (::close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0) read_file();
-      }).join();
+      try {
+        // The limit applies to each descriptor table, and this thread gets an empty one.
+        std::thread([&] {
+          if (::close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0) read_file();
+        }).join();
+      } catch (const std::system_error&) {
+        std::this_thread::sleep_for(kRetryInterval);
+        continue;
+      }
     }
     if (error_number != EMFILE && error_number != ENFILE && error_number != ENOMEM)
       return std::istringstream(std::move(contents));

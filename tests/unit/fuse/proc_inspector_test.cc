@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <latch>
 #include <thread>
 
 namespace ridge {
@@ -56,6 +57,35 @@ bool can_read_credentials_after_a_shortage() {
 TEST(ProcInspectorDeathTest, WaitsForDescriptors) {
   if (::geteuid() != 0) GTEST_SKIP() << "setgroups() needs root";
   EXPECT_EXIT(std::_Exit(can_read_credentials_after_a_shortage() ? 0 : 1), testing::ExitedWithCode(0), "");
+}
+
+// RLIMIT_NPROC does not apply to root.
+bool can_read_groups_after_a_shortage_of_threads() {
+  const std::array<gid_t, 2> group_ids = {1001, 1002};
+  ThreadPool threads(1);
+  ProcInspector inspector(threads);
+  if (::setgroups(group_ids.size(), group_ids.data()) != 0 || ::setuid(61003) != 0) return false;
+  rlimit thread_limit{};
+  if (::getrlimit(RLIMIT_NPROC, &thread_limit) != 0) return false;
+  std::latch shortage_started(1);
+  const std::jthread shortage([&] {
+    shortage_started.wait();
+    std::this_thread::sleep_for(100ms);
+    ::setrlimit(RLIMIT_NPROC, &thread_limit);
+  });
+  const rlimit descriptor_limit{.rlim_cur = 64, .rlim_max = 64};
+  const rlimit lowered_thread_limit{.rlim_cur = 0, .rlim_max = thread_limit.rlim_max};
+  const bool is_limited = ::setrlimit(RLIMIT_NOFILE, &descriptor_limit) == 0 &&
+                          ::setrlimit(RLIMIT_NPROC, &lowered_thread_limit) == 0;
+  while (is_limited && ::dup(STDERR_FILENO) >= 0) continue;
+  shortage_started.count_down();
+  return is_limited && std::ranges::equal(inspector.read_supplementary_groups(::gettid()), group_ids);
+}
+
+TEST(ProcInspectorDeathTest, WaitsForAThreadAtTheDescriptorLimit) {
+  if (::geteuid() != 0) GTEST_SKIP() << "setgroups() needs root";
+  EXPECT_EXIT(std::_Exit(can_read_groups_after_a_shortage_of_threads() ? 0 : 1), testing::ExitedWithCode(0),
+              "");
 }
 
 }  // namespace
