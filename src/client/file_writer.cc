@@ -113,8 +113,10 @@ void FileWriter::defer_truncated_stores(const Caller& caller, uint64_t offset, B
   if (entry == queue_.end()) return;
   Change& truncation = **entry;
   const uint64_t kept_size = std::max(truncation.truncated_size, offset) - offset;
-  if (!truncation.deferred_stores) truncation.deferred_stores = std::make_unique<Change::DeferredStores>(caller);
-  truncation.deferred_stores->buffer.write(offset + kept_size, data.slice(kept_size, data.size() - kept_size));
+  if (!truncation.deferred_stores)
+    truncation.deferred_stores = std::make_unique<Change::DeferredStores>(caller);
+  truncation.deferred_stores->buffer.write(offset + kept_size,
+                                           data.slice(kept_size, data.size() - kept_size));
   data = data.slice(0, kept_size);
   for (const uint32_t user_id : mapping_user_ids_) record_writer(user_id);
 }
@@ -322,7 +324,8 @@ void FileWriter::seal_buffers() {
   }
 }
 
-std::shared_ptr<FileWriter::OperationResult> FileWriter::enqueue_operation(Operation operation, uint64_t truncated_size) {
+std::shared_ptr<FileWriter::OperationResult> FileWriter::enqueue_operation(Operation operation,
+                                                                           uint64_t truncated_size) {
   auto result = std::make_shared<OperationResult>();
   run_before_incomplete_append([&] {
     seal_buffers();
@@ -336,7 +339,8 @@ std::shared_ptr<FileWriter::OperationResult> FileWriter::enqueue_operation(Opera
   return result;
 }
 
-Task<Result<Attributes>> FileWriter::run_in_order(uint32_t user_id, Operation operation, uint64_t truncated_size) {
+Task<Result<Attributes>> FileWriter::run_in_order(uint32_t user_id, Operation operation,
+                                                  uint64_t truncated_size) {
   // The append may have ended early, and then its bytes precede this call.
   if (is_append_incomplete()) co_await wait_for_complete_append();
   record_writer(user_id);
@@ -352,7 +356,8 @@ Task<Result<Attributes>> FileWriter::set_attributes(Credentials credentials, Att
       bind_mutation(context_.caller, inode_id_,
                     SetAttributesRequest{.header = make_header(std::move(credentials)), .change = change});
   if (!change.size || change.is_extension_only) return run_in_order(user_id, std::move(operation));
-  return run_in_order(user_id, std::bind_front(&FileWriter::run_truncation, this, std::move(operation)), *change.size);
+  return run_in_order(user_id, std::bind_front(&FileWriter::run_truncation, this, std::move(operation)),
+                      *change.size);
 }
 
 Task<Result<Attributes>> FileWriter::punch_hole(Credentials credentials, ByteRange range) {
@@ -371,7 +376,8 @@ Task<Result<Attributes>> FileWriter::begin_truncation(Credentials credentials) {
                                       CommitWriteRequest{.header = make_header(std::move(credentials)),
                                                          .write = {.should_truncate = true},
                                                          .should_keep_snapshot = true});
-  return run_in_order(user_id, std::bind_front(&FileWriter::run_truncation, this, std::move(operation)), /*truncated_size=*/0);
+  return run_in_order(user_id, std::bind_front(&FileWriter::run_truncation, this, std::move(operation)),
+                      /*truncated_size=*/0);
 }
 
 void FileWriter::end_truncation(const Credentials& credentials) {

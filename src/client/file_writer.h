@@ -194,7 +194,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
                      WriteSource source = WriteSource::kCall);
   void seal_buffer(Change& change);
   // `truncated_size` is that of Change.
-  std::shared_ptr<OperationResult> enqueue_operation(Operation operation, uint64_t truncated_size = UINT64_MAX);
+  std::shared_ptr<OperationResult> enqueue_operation(Operation operation,
+                                                     uint64_t truncated_size = UINT64_MAX);
   Task<Result<Attributes>> run_in_order(uint32_t user_id, Operation operation,
                                         uint64_t truncated_size = UINT64_MAX);
   // Moves the bytes of `data` that a queued truncation removes into its `deferred_stores`.
@@ -279,10 +280,10 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   std::deque<std::unique_ptr<Change>> queue_;
 
   // Changes are numbered from 1 as they enter the queue. Each of these is the number of the last one that:
-  uint64_t queued_sequence_ = 0;   // entered the queue;
-  uint64_t sent_sequence_ = 0;     // was sent to the shard;
-  uint64_t barrier_sequence_ = 0;  // is not a write at a known offset;
-  uint64_t flushed_sequence_ = 0;  // a flush() waits for;
+  uint64_t queued_sequence_ = 0;    // entered the queue;
+  uint64_t sent_sequence_ = 0;      // was sent to the shard;
+  uint64_t barrier_sequence_ = 0;   // is not a write at a known offset;
+  uint64_t flushed_sequence_ = 0;   // a flush() waits for;
   uint64_t deferred_sequence_ = 0;  // has deferred stores.
 
   const Generation initial_generation_ = attributes_.data_generation;

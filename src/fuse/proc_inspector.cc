@@ -33,6 +33,27 @@ std::vector<std::string> read_job_variable(pid_t thread_id) {
   return {};
 }
 
+// Returns the inodes of `device_id` that the thread has open, or nullopt if it has ended or is hidden.
+std::optional<std::vector<InodeId>> read_descriptor_links(pid_t thread_id, dev_t device_id) {
+  std::vector<InodeId> inode_ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
+       !error && entry != end; entry.increment(error)) {
+    struct statx status{};
+    // With this flag the kernel sends no request.
+    if (::statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0) {
+      if (makedev(status.stx_dev_major, status.stx_dev_minor) == device_id)
+        inode_ids.emplace_back(InodeId{status.stx_ino});
+    } else if (errno == EACCES && ::readlink(entry->path().c_str(), std::array<char, 1>().data(), 1) < 0 &&
+               errno == EACCES) {
+      // The thread is hidden, and not only the file of another user's FUSE mount.
+      return std::nullopt;
+    }
+  }
+  if (error) return std::nullopt;
+  return inode_ids;
+}
+
 }  // namespace
 
 // The format is that of proc_pid_status(5).
@@ -89,26 +110,17 @@ bool ProcInspector::has_descriptor_table(pid_t thread_id) {
   return false;
 }
 
-std::optional<std::vector<InodeId>> ProcInspector::list_open_files(pid_t thread_id) {
-  std::vector<InodeId> inode_ids;
+Task<std::optional<std::vector<InodeId>>> ProcInspector::read_open_files(pid_t thread_id) {
   // The mount's own threads act for no lock holder.
-  if (::access(fmt::format("/proc/self/task/{}", thread_id).c_str(), F_OK) == 0) return inode_ids;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
-       !error && entry != end; entry.increment(error)) {
-    struct statx status{};
-    // With this flag the kernel sends no request.
-    if (::statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0) {
-      if (makedev(status.stx_dev_major, status.stx_dev_minor) == device_id_)
-        inode_ids.emplace_back(InodeId{status.stx_ino});
-    } else if (errno == EACCES && ::readlink(entry->path().c_str(), std::array<char, 1>().data(), 1) < 0 &&
-               errno == EACCES) {
-      // The thread is hidden, and not only the file of another user's FUSE mount.
-      return std::nullopt;
-    }
-  }
-  if (error && !has_thread_ended(thread_id)) return std::nullopt;
-  return inode_ids;
+  if (::access(fmt::format("/proc/self/task/{}", thread_id).c_str(), F_OK) == 0)
+    co_return std::vector<InodeId>();
+  const auto inode_ids = std::make_shared<std::optional<std::vector<InodeId>>>();
+  co_await transfer_call_reader_.run_read(thread_id, [inode_ids, thread_id, device_id = device_id_] {
+    *inode_ids = read_descriptor_links(thread_id, device_id);
+    return CallerReader::Strings();
+  });
+  if (!*inode_ids && has_thread_ended(thread_id)) co_return std::vector<InodeId>();
+  co_return std::move(*inode_ids);
 }
 
 std::optional<std::vector<uint32_t>> ProcInspector::list_ancestor_users(pid_t thread_id) {

@@ -49,6 +49,7 @@ class ProcInspector final : public CallerInspector {
   Task<WriteCall> inspect_write_call(DirectTransfer transfer, Bytes data, bool is_at_possible_size) override;
   Task<bool> is_asynchronous_write(DirectTransfer transfer) override;
   Task<std::optional<size_t>> count_descriptors(DirectTransfer transfer) override;
+  Task<std::optional<std::vector<InodeId>>> list_open_files(pid_t thread_id) override;
   Task<Status> fill_mapped_buffer(DirectTransfer transfer, ByteChain data,
                                   std::vector<InodeId> inode_ids) override;
 
@@ -60,7 +61,6 @@ class ProcInspector final : public CallerInspector {
   ThreadKind read_thread_kind(pid_t thread_id) override;
   PendingSignals read_pending_signals(pid_t thread_id) override;
   bool has_descriptor_table(pid_t thread_id) override;
-  std::optional<std::vector<InodeId>> list_open_files(pid_t thread_id) override;
   std::optional<std::vector<uint32_t>> list_ancestor_users(pid_t thread_id) override;
   Task<std::string> read_job_id(pid_t thread_id) override;
   bool has_thread_ended(pid_t thread_id) override;
@@ -68,6 +68,7 @@ class ProcInspector final : public CallerInspector {
  private:
   // These wait for a lock that an execve(2) of the thread holds. It may be waiting for the transfer.
   Task<SystemCall> read_transfer_call(pid_t thread_id);
+  Task<std::optional<std::vector<InodeId>>> read_open_files(pid_t thread_id);
   Task<WriteCall> read_write_call(DirectTransfer transfer, Bytes data, bool is_at_possible_size);
   Task<bool> has_left_write_call(DirectTransfer transfer);
   Task<Status> store_into_mappings(DirectTransfer transfer, ByteChain data, std::vector<InodeId> inode_ids);

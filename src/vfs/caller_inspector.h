@@ -164,7 +164,7 @@ class CallerInspector {
   // False if the thread closes its descriptors because it exits.
   virtual bool has_descriptor_table(pid_t thread_id) = 0;
   // Returns the files of this mount for which the thread has a descriptor. A thread that has ended has none.
-  virtual std::optional<std::vector<InodeId>> list_open_files(pid_t thread_id) = 0;
+  virtual Task<std::optional<std::vector<InodeId>>> list_open_files(pid_t thread_id) = 0;
   // Returns the real, effective, saved, file system and login uids of the thread and of its ancestors. The
   // leaders of their process groups and sessions count as ancestors. A thread that has ended has none.
   virtual std::optional<std::vector<uint32_t>> list_ancestor_users(pid_t thread_id) = 0;

@@ -563,7 +563,8 @@ Task<bool> PageCache::write_merged_ranges(OpenFile& file, const CachedPages& sta
   }
 }
 
-Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain data, bool follows_abandoned_change) {
+Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain data,
+                                    bool follows_abandoned_change) {
   const std::shared_ptr<CachedPages> state = find_file(file.get_inode_id());
   const uint64_t id = *state->write_back_ids.insert(++state->write_back_count).first;
   const absl::Cleanup finish_write_back = [&] {
@@ -576,12 +577,13 @@ Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain d
           follows_abandoned_change ? client_.find_committed_attributes(file.get_inode_id()) : std::nullopt) {
     client_.apply_buffered_writes(*attributes);
     // A page read can be the first to show that another client has extended the file again.
-    ranges = subtract_ranges(ranges, {{std::max(attributes->size, std::min(state->read_end, kMaxFileSize)), UINT64_MAX}});
+    ranges = subtract_ranges(
+        ranges, {{std::max(attributes->size, std::min(state->read_end, kMaxFileSize)), UINT64_MAX}});
   }
   // Small integers in a new file leave hundreds of ranges in each page, which are slow to commit. A merge
   // waits for the rest of an append, which can be waiting for this write-back.
-  if (ranges.size() <= 1 || ranges.size() <= data.size() / kMinBytesPerRange || file.is_append_incomplete() || follows_abandoned_change ||
-      !co_await write_merged_ranges(file, *state, offset, data, ranges)) {
+  if (ranges.size() <= 1 || ranges.size() <= data.size() / kMinBytesPerRange || file.is_append_incomplete() ||
+      follows_abandoned_change || !co_await write_merged_ranges(file, *state, offset, data, ranges)) {
     if (count_bytes(ranges) < data.size()) file.record_dirty_pages({offset, offset + data.size()});
     for (const ByteRange range : ranges) {
       RIDGE_CO_TRY(co_await file.write(range.begin, data.slice(range.begin - offset, range.size()),

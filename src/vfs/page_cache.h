@@ -121,7 +121,8 @@ class PageCache final : private ExternalCache {
   Task<Status> run_extensible_write(InodeId inode_id, ByteRange range, uint64_t old_size,
                                     Task<Status> change);
   // Handles the kernel's write-back of dirty pages. It keeps other clients' changes of their other bytes.
-  // With `follows_abandoned_change`, it omits the bytes that a truncation has removed without the kernel's knowledge.
+  // With `follows_abandoned_change`, it omits the bytes that a truncation has removed without the kernel's
+  // knowledge.
   Task<Status> write_pages(OpenFile& file, uint64_t offset, ByteChain data, bool follows_abandoned_change);
   // Returns true if write_pages() was called since the file's first open.
   bool has_written_pages(InodeId inode_id) const;

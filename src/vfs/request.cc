@@ -265,7 +265,12 @@ Task<> Request::wait_for_admission(LimitClass limit_class) {
       is_direct_read_ = false;
     }
   }
-  context_.lock_dependents.record_request(thread_id_, user_id_);
+  if (context_.lock_dependents.needs_descriptors(thread_id_, user_id_)) {
+    is_direct_read_ = limit_class == LimitClass::kTransfer;
+    co_await context_.lock_dependents.record_descriptors(thread_id_, user_id_);
+    is_direct_read_ = false;
+  }
+  context_.lock_dependents.record_ancestors(thread_id_, user_id_);
   if (is_user_covered(user_id_, context_.recovering_user_ids)) co_await wait_for_lost_lock_releases();
   if (const auto create = context_.pending_creates.find_running_create(InodeId{node_id_}))
     co_await create->finished.wait();

@@ -89,8 +89,8 @@ class SimulatedInspector final : public CallerInspector {
   }
   bool has_descriptor_table(pid_t thread_id) override { return !kernel_.connection.is_killed(thread_id); }
   // No simulated thread changes its user.
-  std::optional<std::vector<InodeId>> list_open_files(pid_t /*thread_id*/) override {
-    return std::vector<InodeId>();
+  Task<std::optional<std::vector<InodeId>>> list_open_files(pid_t /*thread_id*/) override {
+    co_return std::vector<InodeId>();
   }
   std::optional<std::vector<uint32_t>> list_ancestor_users(pid_t /*thread_id*/) override {
     return std::vector<uint32_t>();
