@@ -8,7 +8,8 @@ import subprocess
 
 import pytest
 from kernel_reads import RING_SIZE, is_io_uring_available, liburing, retry_on_eintr
-from mount_support import kill_mount, mount_in_foreground, open_descriptor, pause_processes, start_python
+from mount_support import (kill_mount, mount_in_foreground, open_descriptor, pause_processes, requires_root,
+                           start_python)
 
 AT_FDCWD = -100
 IORING_OP_OPENAT, IORING_OP_CLOSE, IORING_OP_WRITE = 18, 19, 23
@@ -113,6 +114,25 @@ os.execv("/bin/true", ["true"])
         with start_python(source, path) as submitter:
             try:
                 assert submitter.wait(60) == 0
+            finally:
+                mount_process.kill()
+                subprocess.run(["umount", "-cfl", mount_point], capture_output=True)
+
+
+@requires_root
+def test_execve_beside_a_lock_of_another_user_finishes(shared_cluster, directories, mount_point):
+    """The new thread's first request is the FLUSH of a descriptor that execve(2) closes."""
+    prefix = "import fcntl, os, sys; descriptor = os.open(sys.argv[1], os.O_RDWR);"
+    holder_source = f"{prefix} os.setuid(61001); fcntl.flock(descriptor, fcntl.LOCK_EX); print(); input()"
+    source = f"{prefix} os.setuid(61002); os.wait() if os.fork() else os.execv('/bin/true', ['true'])"
+    (directories[0] / "file").write_bytes(b"x")
+    mount_process = mount_in_foreground(shared_cluster, mount_point)
+    path = mount_point / directories[0].name / "file"
+    with start_python(holder_source, path) as holder:
+        assert holder.stdout.readline()
+        with start_python(source, path) as caller:
+            try:
+                assert caller.wait(60) == 0
             finally:
                 mount_process.kill()
                 subprocess.run(["umount", "-cfl", mount_point], capture_output=True)

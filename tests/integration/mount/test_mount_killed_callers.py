@@ -4,11 +4,11 @@ import contextlib
 import mmap
 import os
 import time
+from pathlib import Path
 
 import pytest
 from harness import COMMAND_TIMEOUT_S
 from kernel_reads import RING_SIZE, is_io_uring_available
-from known_issues import check_outcome, mark_known_issue
 from lock_support import SCRIPT_PREFIX, take_lock
 from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range, mount_in_foreground,
                            open_descriptor, pause_processes, requires_root, start_python,
@@ -121,18 +121,79 @@ def test_extending_fallocate_follows_a_killed_change(cluster):
     assert path.stat().st_size == 3 * PAGE_SIZE
 
 
-@mark_known_issue("the kernel keeps its dirty pages after a failed truncation, and writes them back")
-def test_killed_truncation_removes_earlier_stores(cluster):
+STORE = f"mapping[{PAGE_SIZE}:{PAGE_SIZE + 20}] = b'y' * 20"
+STORED_CONTENTS = b"x" * PAGE_SIZE + b"y" * 20 + b"x" * (PAGE_SIZE - 20)
+
+
+@pytest.mark.parametrize("size", [0, PAGE_SIZE + 7])
+def test_killed_truncation_removes_earlier_stores(cluster, size):
     path = cluster.mount() / "file"
     with open_descriptor(path, os.O_RDWR) as descriptor:
+        # The exit writes the page back before the commit.
         with kill_during_call(cluster, "meta", path, f"{MAP}; mapping[:]",
-                              f"mapping[{PAGE_SIZE}] = ord('y'); os.ftruncate(descriptor, 0)"):
+                              f"{STORE}; os.ftruncate(descriptor, {size})"):
             pass
         os.pwrite(descriptor, b"z", 0)  # It waits for the truncation.
         os.fsync(descriptor)
-        untruncated_contents = b"z" + b"x" * (PAGE_SIZE - 1) + b"y" + b"x" * (PAGE_SIZE - 1)
-        if (contents := os.pread(descriptor, 2 * PAGE_SIZE, 0)) != untruncated_contents:
-            check_outcome(contents, b"z")
+    assert cluster.read_file("/file") in (b"z" + STORED_CONTENTS[1:size], b"z" + STORED_CONTENTS[1:])
+
+
+def test_killed_truncation_removes_stores_of_another_process(cluster):
+    """The caller closes no file, so the page is written back after the commit."""
+    path, size = cluster.mount() / "file", PAGE_SIZE + 7
+    with (open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping,
+          start_python(CALLER_SCRIPT, path, "os.close(descriptor)", f"os.truncate(sys.argv[1], {size})") as caller):
+        assert caller.stdout.readline() == "ready\n"
+        assert mapping[PAGE_SIZE] == ord("x")
+        with pause_nodes(cluster, "storage"):
+            os.pwrite(descriptor, b"z", 0)  # The truncation waits for its save.
+            mapping[PAGE_SIZE:PAGE_SIZE + 20] = b"y" * 20
+            print(file=caller.stdin, flush=True)
+            assert caller.stdout.readline() == "calling\n"
+            time.sleep(0.5)  # The kernel would drop a request that the mount has not read.
+            caller.kill()
+            caller.wait(COMMAND_TIMEOUT_S)
+        os.pwrite(descriptor, b"z", 0)  # It waits for the truncation.
+        os.fsync(descriptor)
+    assert cluster.read_file("/file") in (b"z" + STORED_CONTENTS[1:size], b"z" + STORED_CONTENTS[1:])
+
+
+MAX_SEEKING_THREAD_COUNT = 8  # Of the 16 refresh threads.
+STAT_SCRIPT = f"""
+import os, sys, threading
+for _ in range({MAX_SEEKING_THREAD_COUNT}):
+    threading.Thread(target=os.stat, args=(sys.argv[1],)).start()
+print("calling")
+"""
+
+
+def count_blocked_threads(pid):
+    count = 0
+    for path in Path(f"/proc/{pid}/task").glob("*/wchan"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            count += path.read_text().startswith(("rwsem_", "fuse_file_llseek"))
+    return count
+
+
+def test_killed_stat_callers_beside_a_truncation_leave_refresh_threads(cluster, mount_point):
+    mount_process = mount_in_foreground(cluster, mount_point)
+    path = mount_point / "file"
+    source = "os.pwrite(descriptor, b'y', 0); os.ftruncate(descriptor, 100)"
+    with start_python(CALLER_SCRIPT, path, "", source) as truncator:
+        assert truncator.stdout.readline() == "ready\n"
+        with pause_nodes(cluster, "storage"):
+            print(file=truncator.stdin, flush=True)
+            assert truncator.stdout.readline() == "calling\n"
+            wait_for_blocked_request(truncator)
+            time.sleep(0.5)  # That may have been the write.
+            for _ in range(3):
+                with start_python(STAT_SCRIPT, path) as caller:
+                    assert caller.stdout.readline() == "calling\n"
+                    time.sleep(0.5)  # The refreshes reach the inode's lock.
+            thread_count = count_blocked_threads(mount_process.pid)
+        assert thread_count <= MAX_SEEKING_THREAD_COUNT
+        assert truncator.wait(COMMAND_TIMEOUT_S) == 0
+    assert path.stat().st_size == 100
 
 
 USER_ID = 2001
