@@ -5,6 +5,7 @@ import ctypes
 import os
 import struct
 import subprocess
+import time
 
 import pytest
 from kernel_reads import RING_SIZE, is_io_uring_available, liburing, retry_on_eintr
@@ -90,20 +91,25 @@ def test_io_uring_write_to_an_ordinary_descriptor_is_buffered(start_cluster):
     assert cluster.read_file("/file") == b"new"
 
 
-# Before Linux 7.3, execve(2) waits for libaio with a lock that /proc needs. See scripts/test-on-kernel.
-@pytest.mark.parametrize("opcode, flags", [(0, os.O_RDONLY), (1, os.O_WRONLY | os.O_APPEND)],
-                         ids=["read", "append"])
-def test_execve_during_a_libaio_transfer_finishes(shared_cluster, directories, mount_point, opcode, flags):
-    source = f"""
+def make_execve_source(opcode, flags, before_submission=""):
+    return f"""
 import ctypes, mmap, os, struct, sys
 descriptor, buffer = os.open(sys.argv[1], {flags} | os.O_DIRECT), mmap.mmap(-1, 4 << 20)
 libaio, context = ctypes.CDLL("libaio.so.1"), ctypes.c_void_p()
 address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
 request = struct.pack("=16xH2xIQQ24x", {opcode}, descriptor, address, len(buffer))
 assert libaio.io_setup(1, ctypes.byref(context)) == 0
+{before_submission}
 assert libaio.io_submit(context, ctypes.c_long(1), ctypes.byref(ctypes.c_char_p(request))) == 1
 os.execv("/bin/true", ["true"])
 """
+
+
+# Before Linux 7.3, execve(2) waits for libaio with a lock that /proc needs. See scripts/test-on-kernel.
+@pytest.mark.parametrize("opcode, flags", [(0, os.O_RDONLY), (1, os.O_WRONLY | os.O_APPEND)],
+                         ids=["read", "append"])
+def test_execve_during_a_libaio_transfer_finishes(shared_cluster, directories, mount_point, opcode, flags):
+    source = make_execve_source(opcode, flags)
     (directories[0] / "file").write_bytes(os.urandom(4 << 20))
     mount_process = mount_in_foreground(shared_cluster, mount_point)
     path = mount_point / directories[0].name / "file"
@@ -121,16 +127,26 @@ os.execv("/bin/true", ["true"])
 
 @requires_root
 def test_execve_beside_a_lock_of_another_user_finishes(shared_cluster, directories, mount_point):
-    """The new thread's first request is the FLUSH of a descriptor that execve(2) closes."""
-    prefix = "import fcntl, os, sys; descriptor = os.open(sys.argv[1], os.O_RDWR);"
-    holder_source = f"{prefix} os.setuid(61001); fcntl.flock(descriptor, fcntl.LOCK_EX); print(); input()"
-    source = f"{prefix} os.setuid(61002); os.wait() if os.fork() else os.execv('/bin/true', ['true'])"
-    (directories[0] / "file").write_bytes(b"x")
+    holder_source = ("import fcntl, os, sys; descriptor = os.open(sys.argv[1], os.O_RDWR); os.setuid(61001);"
+                     "fcntl.flock(descriptor, fcntl.LOCK_EX); print(); input()")
+    # The read is the first request of the child, so the mount inspects its descriptors.
+    source = make_execve_source(0, os.O_RDONLY, """
+if os.fork() != 0:
+    sys.exit(os.wait()[1] != 0)
+context.value = None
+assert libaio.io_setup(1, ctypes.byref(context)) == 0
+print()
+input()""")
+    (directories[0] / "file").write_bytes(os.urandom(4 << 20))
     mount_process = mount_in_foreground(shared_cluster, mount_point)
     path = mount_point / directories[0].name / "file"
     with start_python(holder_source, path) as holder:
         assert holder.stdout.readline()
         with start_python(source, path) as caller:
+            assert caller.stdout.readline()
+            with pause_processes(mount_process.pid):
+                print(file=caller.stdin, flush=True)
+                time.sleep(0.5)  # execve(2) takes its lock, and waits for the read.
             try:
                 assert caller.wait(60) == 0
             finally:

@@ -141,8 +141,9 @@ def test_killed_truncation_removes_earlier_stores(cluster, size):
 def test_killed_truncation_removes_stores_of_another_process(cluster):
     """The caller closes no file, so the page is written back after the commit."""
     path, size = cluster.mount() / "file", PAGE_SIZE + 7
+    source = f"os.truncate(sys.argv[1], {size})"
     with (open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping,
-          start_python(CALLER_SCRIPT, path, "os.close(descriptor)", f"os.truncate(sys.argv[1], {size})") as caller):
+          start_python(CALLER_SCRIPT, path, "os.close(descriptor)", source) as caller):
         assert caller.stdout.readline() == "ready\n"
         assert mapping[PAGE_SIZE] == ord("x")
         with pause_nodes(cluster, "storage"):
