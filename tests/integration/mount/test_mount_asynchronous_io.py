@@ -130,9 +130,11 @@ def test_execve_beside_a_lock_of_another_user_finishes(shared_cluster, directori
     holder_source = ("import fcntl, os, sys; descriptor = os.open(sys.argv[1], os.O_RDWR); os.setuid(61001);"
                      "fcntl.flock(descriptor, fcntl.LOCK_EX); print(); input()")
     # The read is the first request of the child, so the mount inspects its descriptors.
+    # execve(2) would wait for the FLUSH of a close-on-exec descriptor before it takes its lock.
     source = make_execve_source(0, os.O_RDONLY, """
 if os.fork() != 0:
     sys.exit(os.wait()[1] != 0)
+os.set_inheritable(descriptor, True)
 context.value = None
 assert libaio.io_setup(1, ctypes.byref(context)) == 0
 print()
