@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -199,3 +200,37 @@ def test_files_open_on_a_full_metadata_disk(start_cluster, tmp_path):
                 assert read.result() == name
         finally:
             (disk / "filler").unlink()
+
+
+@pytest.mark.slow
+@requires_loop_devices
+@mark_known_issue("a deletion needs free bytes for the log, the flush and the compaction")
+def test_trash_is_purged_from_a_metadata_disk_without_free_bytes(start_cluster, tmp_path):
+    """A fast `rm -r` into the trash can cause this state. The filler does so at any speed."""
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    (tmp_path / "links").mkdir()
+    for index in range(1800):
+        (tmp_path / "links" / str(index)).symlink_to(os.urandom(2000).hex())
+    cluster.run("cp", "-r", tmp_path / "links", "ridge:/links")
+    cluster.run("rm", "-r", "ridge:/links")
+    cluster.write_file("/saved", b"saved contents")
+    cluster.run_local("kill", "meta-0")
+    disk = cluster.directory / "meta-0"
+    (disk / "reserve").unlink(missing_ok=True)
+
+    def get_free_bytes():
+        space = os.statvfs(disk)
+        return space.f_bavail * space.f_frsize
+
+    with move_to_disk_image(disk, tmp_path / "image", 64 << 20):
+        # A node that starts on a full disk allocates no reserve, and cannot flush its replayed log.
+        assert start_on_full_disk(cluster).wait() == 0
+        deadline = time.monotonic() + 20
+        while time.monotonic() < deadline and get_free_bytes() < 4 << 20:
+            time.sleep(0.2)
+        has_freed_space = get_free_bytes() >= 4 << 20
+        (disk / "filler").unlink()
+        wait_until(lambda: cluster.run("mkdir", "ridge:/new", exit_code=None).returncode == 0, "mkdir works")
+        assert cluster.read_file("/saved") == b"saved contents"
+        cluster.run("fsck")
+        check_outcome(has_freed_space, True)
