@@ -1,4 +1,3 @@
-import contextlib
 import random
 import shutil
 import signal
@@ -7,6 +6,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
 from file_trees import MIB, corrupt_stored_bytes, make_bytes, read_files, write_files
 from harness import Cluster, parse_json_lines, wait_until
 
@@ -330,9 +330,11 @@ def test_failure_beside_a_restart_is_repaired(start_cluster: Callable[..., Clust
 
 def test_json_of_scrub_wait_has_no_text(start_cluster):
     cluster = start_cluster(storage_count=2, has_trash=True)
-    cluster.run("quota", "set", "ridge:/", "--bytes", "64K")
-    with contextlib.suppress(OSError):
-        (cluster.mount() / "file").write_bytes(bytes(100_000))
+    path = cluster.mount() / "file"
+    # The open precedes the quota, so the mount buffers the write, and the save at the close fails.
+    with pytest.raises(OSError, match="quota exceeded"), path.open("wb", buffering=0) as file:
+        cluster.run("quota", "set", "ridge:/", "--bytes", "64K")
+        file.write(bytes(100_000))
     wait_until(lambda: cluster.get_status()["failed_save_file_count"] == 1, "the file is flagged")
     cluster.run("scrub", "start")
     assert len(parse_json_lines(cluster.run("--json", "scrub", "wait", "--timeout", "4m").stdout)) == 1
