@@ -96,6 +96,21 @@ def test_parent_follows_a_second_move(start_cluster, first_call: str) -> None:
         (other_root / "run").rename(other_root / "archive/run")
 
 
+@mark_known_issue("an O_PATH open through a symbolic link or .. detaches a moved directory")
+@pytest.mark.parametrize("relative_path", ["archive/link", "staging/../archive/run"])
+def test_working_directory_stays_attached_after_an_indirect_o_path_open(start_cluster, relative_path) -> None:
+    cluster = start_cluster(storage_count=2)
+    root, other_root = cluster.mount(), cluster.mount()
+    (other_root / "staging/run").mkdir(parents=True)
+    (other_root / "archive").mkdir()
+    (other_root / "archive/link").symlink_to("run")
+    with contextlib.chdir(root / "staging/run"):
+        (other_root / "staging/run").rename(other_root / "archive/run")
+        FIRST_CALLS["o_path"](root / relative_path)
+        (root / "archive/run").stat()
+        check_outcome(os.readlink("/proc/self/cwd"), str(root / "archive/run"))
+
+
 @mark_known_issue("an unknown call may not survive a failed move of the directory's node")
 def test_parent_follows_a_move_without_caller_access(start_cluster, tmp_path: Path) -> None:
     cluster = start_cluster(storage_count=2)
