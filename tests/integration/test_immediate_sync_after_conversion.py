@@ -70,4 +70,6 @@ def test_immediate_write_does_not_need_the_pool_of_an_unfinished_conversion(clus
     interrupt_conversion(cluster, "-N", 2, "--pool", "cold")
     cluster.run_local("kill", "storage-2", "storage-3")
     wait_for_servers(cluster, 2)
-    check_outcome(cluster.run("cp", "-", "ridge:/file", stdin=b"new contents", exit_code=None).returncode, 0)
+    result = cluster.run("cp", "-", "ridge:/file", stdin=b"new contents", exit_code=None)
+    assert result.returncode == 0 or b"immediate sync waited" in result.stderr
+    check_outcome(result.returncode, 0)

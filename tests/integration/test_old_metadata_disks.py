@@ -433,8 +433,9 @@ def test_old_disk_starts_with_a_server_that_was_down_since_its_copy(start_cluste
     replace_disk(cluster, "meta-0", tmp_path)
     spawn_meta_node(cluster, "meta-0")
     cluster.run_local("start", "storage-0")
-    # A timeout is a correct result.
-    assert cluster.run("mkdir", "ridge:/directory", exit_code=None).returncode != 0
+    result = cluster.run("mkdir", "ridge:/directory", exit_code=3)
+    assert b"found no leader of metadata shard" in result.stderr
+    assert "which know whether this disk is old" in read_log(cluster, "meta-0")
 
 
 @mark_known_issue("a sole node's old disk serves if most servers were down since its copy, and answer")
@@ -448,7 +449,9 @@ def test_old_disk_starts_with_most_servers_down_since_its_copy(start_cluster, tm
     replace_disk(cluster, "meta-0", tmp_path)
     spawn_meta_node(cluster, "meta-0")
     cluster.run_local("start", "storage-0", "storage-1")
-    check_outcome(cluster.run("mkdir", "ridge:/directory", exit_code=None).returncode == 0, False)
+    result = cluster.run("mkdir", "ridge:/directory", exit_code=None)
+    assert result.returncode == 0 or b"found no leader of metadata shard" in result.stderr
+    check_outcome(result.returncode, 3)
 
 
 @mark_known_issue("a sole node's old disk is not detected if only targets answer that are not witnesses",
@@ -472,7 +475,7 @@ def test_old_disk_starts_after_the_loss_of_its_witness_disk(start_cluster, tmp_p
     spawn_meta_node(cluster, "meta-0")
     cluster.spawn("local", "start", cluster.directory, "storage-0").wait()
     cluster.run("ls", "ridge:/")
-    check_outcome("this disk is old" in read_log(cluster, "meta-0"), True)
+    check_outcome("this disk is old, and" in read_log(cluster, "meta-0"), True)
 
 
 @pytest.mark.slow

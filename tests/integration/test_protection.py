@@ -201,7 +201,7 @@ def test_refused_conversion_deletes_a_mirror_together_with_its_parity(start_pool
 
 @pytest.mark.parametrize("has_quota", [False, True])
 def test_du_counts_a_file_on_a_stopped_server_as_unprotected(start_cluster, has_quota):
-    cluster = start_cluster(storage_count=3, has_trash=True)
+    cluster = start_cluster("--failure-delay", "10m", storage_count=3, has_trash=True)
     for name, mirror_count in (("a", 2), ("other", 2), ("a/three", 3), ("a/one", 1)):
         cluster.run("mkdir", f"ridge:/{name}")
         cluster.run("policy", "set", f"ridge:/{name}", "-N", mirror_count)

@@ -1,6 +1,6 @@
 """What quotas and the trash charge for removed files and directories."""
 
-import contextlib
+import errno
 import os
 from pathlib import Path
 
@@ -87,6 +87,9 @@ def test_reopened_removed_file_counts_towards_a_quota(start_cluster) -> None:
     path.write_bytes(bytes(LIMIT_BYTES))
     with open_descriptor(path, os.O_PATH) as descriptor:
         path.unlink()
-        # On a slow host the file is deleted first.
-        with contextlib.suppress(OSError), open(f"/proc/self/fd/{descriptor}", "rb"):
-            assert get_used_bytes(cluster) == LIMIT_BYTES
+        try:
+            with open(f"/proc/self/fd/{descriptor}", "rb"):
+                assert get_used_bytes(cluster) == LIMIT_BYTES
+        except OSError as error:
+            # On a slow host the file is deleted first.
+            assert error.errno == errno.ESTALE
