@@ -112,12 +112,10 @@ void LockHolders::add_holder(Transaction& transaction, SessionId session_id, Rec
     get_runtime().fill_secure_random({reinterpret_cast<char*>(&holder_id), sizeof(holder_id)});
     holder_id |= 1;
     entry->second.creation_time_s = get_wall_time_s();
+  } else if (entry->second.user_id && entry->second.user_id != record.user_id) {
+    entry->second.user_id.reset();
   } else {
-    const bool has_other_user = entry->second.user_id && entry->second.user_id != record.user_id;
-    const bool has_left_scope = entry->second.mount.scope && !record.mount.scope;
-    if (!has_other_user && !has_left_scope) return;
-    if (has_other_user) entry->second.user_id.reset();
-    if (has_left_scope) entry->second.mount.scope.reset();
+    return;
   }
   write_record(transaction, session_id);
 }

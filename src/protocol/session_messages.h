@@ -38,21 +38,11 @@ struct SessionFence {
   auto operator<=>(const SessionFence&) const = default;
 };
 
-// Decides which other mount namespaces receive a mount (mount_namespaces(7)).
-struct MountScope {
-  uint64_t namespace_id = 0;
-  // These describe the mount that contains the mount point.
-  uint64_t parent_device_id = 0;
-  bool is_parent_shared = false;
-  bool is_parent_slave = false;
-};
-
 // All members are zero for a client that is no mount.
 struct MountIdentity {
   uint64_t location_id = 0;  // A hash of the host's boot id and the mount point.
   uint64_t device_id = 0;
   uint64_t entry_id = 0;  // Distinguishes the mounts that have had `device_id`. Zero if it is unknown.
-  std::optional<MountScope> scope;  // Absent if it is unknown, and before format version 6.
 };
 
 // A line of a user namespace's uid_map or gid_map, in the ids of the store.

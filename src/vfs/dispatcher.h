@@ -10,8 +10,6 @@ class Dispatcher {
  public:
   explicit Dispatcher(MountContext& context) : context_(context) {}
 
-  NamespaceClient& get_namespace() const { return context_.client.get_namespace(); }
-
   // name_operations.cc
   void start_lookup(const KernelRequest& request, const char* name);
   // It has no reply.

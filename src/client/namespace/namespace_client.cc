@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/format_version.h"
 #include "base/simulation_hooks.h"
 #include "client/namespace/directory_times.h"
 #include "cluster/rate_limiter.h"
@@ -432,28 +431,15 @@ void NamespaceClient::stop_lock_confirmations() {
   lock_confirmations_.cancel_all();
 }
 
-void NamespaceClient::clear_mount_scope() {
-  mount_.scope.reset();
-  next_registration_time_ = TimePoint::min();
-}
-
-MountIdentity NamespaceClient::get_mount_identity() const {
-  MountIdentity mount = mount_;
-  if (!is_feature_enabled(Feature::kFormatVersion6, caller_.get_connection().get_map()->format_version))
-    mount.scope.reset();
-  return mount;
-}
-
 Task<Status> NamespaceClient::register_lock_holder(Credentials credentials) {
   if (mount_.location_id == 0 || get_time() < next_registration_time_ ||
       RIDGE_IS_BUG_PLANTED("lock-holder-not-registered"))
     co_return {};
-  RegisterLockHolderRequest request{{std::move(credentials)}, get_mount_identity()};
+  RegisterLockHolderRequest request{{std::move(credentials)}, mount_};
   const ShardId shard_id =
       get_location_shard(mount_.location_id, caller_.get_connection().get_map()->get_shard_count());
   RIDGE_CO_TRY(co_await caller_.send_mutation(shard_id, request, /*is_fenced=*/false));
-  // After a concurrent clear_mount_scope(), the shard still has the scope.
-  if (mount_.scope || !request.mount.scope) next_registration_time_ = get_time() + kRegistrationInterval;
+  next_registration_time_ = get_time() + kRegistrationInterval;
   co_return {};
 }
 
@@ -477,7 +463,7 @@ Task<Status> NamespaceClient::set_lock(Credentials credentials, InodeId inode_id
   while (true) {
     add_lock_owner(owner);
     request.holder_id = fences.get_holder_id(inode_id);
-    request.mount = get_mount_identity();
+    request.mount = mount_;
     const Result<SetLockReply> reply = co_await caller_.send_mutation(shard_id, request, /*is_fenced=*/false);
     if (reply) {
       add_lock_owner(owner);

@@ -91,9 +91,6 @@ class NamespaceClient {
   Task<Status> set_lock(Credentials credentials, InodeId inode_id, FileLock lock, bool should_wait = false);
   // Call it before the first set_lock(). The shards name the mount to its successor (lock_inheritance.h).
   void set_mount_identity(const MountIdentity& mount) { mount_ = mount; }
-  const std::optional<MountScope>& get_mount_scope() const { return mount_.scope; }
-  // From the next set_lock() on, a successor in any mount namespace inherits the locks.
-  void clear_mount_scope();
   // Sends an AnnounceCloseRequest. A failure only lets others see a conflict sooner.
   Task<> announce_close(InodeId inode_id, bool is_finished);
   // Returns once no other owner's lock conflicts with `lock`. It takes no lock.
@@ -132,7 +129,6 @@ class NamespaceClient {
   using LockOwner = std::tuple<InodeId, LockKind, uint64_t>;
   void add_lock_owner(const LockOwner& owner);
   Task<> confirm_locks(ShardId shard_id);
-  MountIdentity get_mount_identity() const;
   Task<Status> register_lock_holder(Credentials credentials);
 
   ShardCaller& caller_;
