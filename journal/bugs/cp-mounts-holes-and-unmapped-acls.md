@@ -12,3 +12,7 @@ Only the metadata service refuses the id -1. A plain copy restricts its mode to 
 **Test.** `test_copy_skips_its_destination_in_a_mount_below_the_source`, `test_copy_keeps_the_holes_of_a_small_file` and `test_copy_of_a_file_whose_acl_has_an_unmapped_user`.
 
 **Cost.** A small sparse file takes the requests of a large one. Other files take none more.
+
+**Regression.** A model-run check found that `cp -a` filled an existing 0755 directory and only then failed on the ACL, so a denied user could read the entries.
+An existing directory was restricted to the source's mode, without its ACL. It is now restricted to both before it is filled.
+Test: `test_existing_directory_stays_restricted_if_its_acl_cannot_be_copied`.

@@ -278,3 +278,20 @@ def test_copy_of_a_file_whose_acl_has_an_unmapped_user(shared_cluster, shared_mo
                               timeout=COMMAND_TIMEOUT_S)
         assert copy.returncode == exit_code
         assert (shared_mounts[0] / store_directory[1:] / name).stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.parametrize("is_upload", [False, True])
+def test_existing_directory_stays_restricted_if_its_acl_cannot_be_copied(shared_cluster, shared_mounts,
+                                                                         store_directory, tmp_path, is_upload):
+    source = tmp_path / "source"
+    source.mkdir()
+    (source / "file").write_bytes(b"secret")
+    set_acl(source, "u::7,u:1001:0,g::5,m::7,o::5")
+    target = (shared_mounts[0] / store_directory[1:] if is_upload else tmp_path) / "target"
+    target.mkdir()
+    target.chmod(0o755)
+    command = make_command("cp", "-aT", source, f"ridge:{store_directory}/target" if is_upload else target)
+    copy = subprocess.run(["unshare", "--map-root-user", *command], env=shared_cluster.environment,
+                          timeout=COMMAND_TIMEOUT_S)
+    assert copy.returncode == 3
+    assert target.stat().st_mode & 0o777 == 0o700

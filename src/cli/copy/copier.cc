@@ -446,8 +446,10 @@ class Copier {
     RIDGE_CO_ASSIGN(CopyNode directory, co_await lookup);
     if (directory.attributes.type != FileType::kDirectory)
       co_return make_error(ErrorCode::kNotDirectory, "the destination exists and is not a directory");
-    const uint32_t removed_bits =
-        directory.attributes.mode & ~item.source.attributes.mode & kSharedReadPermissions;
+    // The source's ACL is set after the entries are copied, and that may fail.
+    const Attributes& source = item.source.attributes;
+    const uint32_t source_mode = restrict_mode_to_acl(source.mode, source.acl_entries);
+    const uint32_t removed_bits = directory.attributes.mode & ~source_mode & kSharedReadPermissions;
     if (arguments_.should_preserve && removed_bits != 0) {
       const TargetAttributes restriction{.changes = {{.mode = directory.attributes.mode & ~removed_bits}}};
       RIDGE_CO_TRY(co_await endpoint.set_directory_attributes(directory, restriction));
