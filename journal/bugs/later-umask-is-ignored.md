@@ -10,4 +10,6 @@ Found by a model that did not write the code.
 
 **Test.** `test_later_umask_applies`.
 
-**Cost.** Three system calls for each such call, or for each `ridge_submit` of a batch. Mounts and commands are not affected. Without a free descriptor or `/proc`, the umask is 077.
+**Cost.** Three system calls for each such call, or for each `ridge_submit` of a batch. Mounts and commands are not affected. Without a free descriptor or `/proc`, the last umask that the process read applies, so a change after a `chroot` is not seen.
+
+**Regression.** A model-run check found that the first fix used 077 after each failed read, and so created files with mode 0600. Test: `test_last_umask_applies_without_a_free_descriptor`.

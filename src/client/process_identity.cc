@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <charconv>
 #include <string_view>
 #include <tuple>
@@ -19,9 +20,13 @@ uint32_t get_process_umask() {
     ::close(descriptor);
   }
   const std::string_view status(buffer.data());
-  uint32_t mask = 077;  // Without /proc, the only safe assumption is the most private one.
-  if (const size_t offset = status.find(kLabel); offset != std::string_view::npos)
+  // Applies without /proc or a free descriptor. Before the first read, only the most private umask is safe.
+  static constinit std::atomic<uint32_t> last_mask = 077;
+  uint32_t mask = last_mask;
+  if (const size_t offset = status.find(kLabel); offset != std::string_view::npos) {
     std::from_chars(status.data() + offset + kLabel.size(), status.data() + status.size(), mask, 8);
+    last_mask = mask;
+  }
   return mask;
 }
 

@@ -213,6 +213,19 @@ for umask in (0o077, 0o002):
         assert modes == {("directory", 0o777 & ~umask), ("file", 0o666 & ~umask)}
 
 
+def test_last_umask_applies_without_a_free_descriptor(shared_cluster, store_directory):
+    program = """
+import resource
+os.umask(0o027)
+fs.pipe(f"{sys.argv[1]}/first", b"contents")
+fs.rm_file(f"{sys.argv[1]}/first")
+resource.setrlimit(resource.RLIMIT_NOFILE, (0, 0))
+fs.pipe(f"{sys.argv[1]}/file", b"")
+"""
+    assert start_python(shared_cluster, program, store_directory, umask=0o022).wait(COMMAND_TIMEOUT_S) == 0
+    assert connect_file_system(shared_cluster).info(f"{store_directory}/file")["mode"] & 0o777 == 0o640
+
+
 @pytest.mark.parametrize("call", ["fs.open('/file')", "with fs.transaction: fs.open('/file', 'wb')",
                                   "ridgefs.RidgeFileSystem(cache_bytes=1).exists('/')"])
 def test_call_fails_in_a_child_that_a_signal_handler_forks(start_cluster, call):
