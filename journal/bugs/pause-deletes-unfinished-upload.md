@@ -14,3 +14,7 @@ and are checked again when it gets its name. A survey for full targets lists suc
 **Test.** `WholeFile.UnnamedFileOutlastsAPause`, `UnnamedFileOfAnExpiredSessionNeedsItsQuotaOnlyAtItsLink`, and `TrashSpace.WritersGetTheSpaceOfAnExpiredUploadBeforeThatOfTheTrash`.
 
 **Cost.** A killed upload shows as used space for 24 h, also to `fallocate`, and is resynced and repaired meanwhile. A paused one still fails if the cluster fills during the pause.
+
+**Open.** A model-run check found two effects of that cost. Their tests in `test_killed_upload.py` are expected to fail.
+`fallocate` gives ENOSPC for space that a write would free. Adding the uploads to a survey's `stored_bytes` is no fix: the trash limit uses that sum, and would purge removed files early. It needs a separate field.
+With too few servers up, the upload alone fails `resync wait` and `repair wait`. They read the queues' counters, which do not distinguish such files, and a paused upload still needs its repair.

@@ -281,8 +281,8 @@ def test_copy_of_a_file_whose_acl_has_an_unmapped_user(shared_cluster, shared_mo
 
 
 @pytest.mark.parametrize("is_upload", [False, True])
-def test_existing_directory_stays_restricted_if_its_acl_cannot_be_copied(shared_cluster, shared_mounts,
-                                                                         store_directory, tmp_path, is_upload):
+def test_existing_directory_stays_restricted_if_its_acl_cannot_be_copied(
+        shared_cluster, shared_mounts, store_directory, tmp_path, is_upload):
     source = tmp_path / "source"
     source.mkdir()
     (source / "file").write_bytes(b"secret")
