@@ -230,6 +230,8 @@ def test_marked_file_blocks_no_maintenance(cluster: Cluster) -> None:
 @select_scenarios("failed_save", releases=("0.4.0",))
 def test_marked_file_without_redundancy_blocks_only_the_stop_of_its_servers(cluster: Cluster) -> None:
     mount_point = recover_cluster(cluster)
+    # The chunk retains its earlier copy, which the layout no longer lists after the write.
+    file_servers = list_servers(cluster, "/limited/log")
     # Resync does not copy the new bytes of a marked chunk.
     cluster.run("resync", "pause")
     with (mount_point / "limited/log").open("r+b", buffering=0) as file:
@@ -238,7 +240,7 @@ def test_marked_file_without_redundancy_blocks_only_the_stop_of_its_servers(clus
     cluster.run_local("up", "--storage", len(cluster.run_json("server", "list")) + 1)
     exit_codes = {name: cluster.run("wait-to-stop", name, "--timeout", "2m", exit_code=None).returncode
                   for name in (row["name"] for row in cluster.run_json("server", "list"))}
-    file_servers = list_servers(cluster, "/limited/log")
+    file_servers |= list_servers(cluster, "/limited/log")
     assert len(file_servers) < len(exit_codes)
     assert exit_codes == {name: 3 if name in file_servers else 0 for name in exit_codes}
 
