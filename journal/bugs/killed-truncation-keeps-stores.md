@@ -17,3 +17,7 @@ From the commit until the pages are dropped, a write-back omits the bytes beyond
 
 **What remains.** By the code, the stores still come back if the truncation commits although its request times out, if their write-back waits for buffer space across the commit,
 or if another client extends the file before the drop.
+
+**Open regression**, found by a model-run test of this fix. The bound is the writer's committed size, which lacks another client's extension until the mount learns of it.
+A store beyond the bound in that interval is discarded, although `msync` succeeds. A paused third mount keeps the interval open for over 0.3 s.
+`test_store_follows_a_killed_truncation_and_another_clients_extension` is expected to fail.

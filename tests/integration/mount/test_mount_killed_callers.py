@@ -3,12 +3,15 @@
 import contextlib
 import mmap
 import os
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import COMMAND_TIMEOUT_S
+from harness import COMMAND_TIMEOUT_S, wait_until
 from kernel_reads import RING_SIZE, is_io_uring_available
+from known_issues import check_outcome, mark_known_issue
 from lock_support import SCRIPT_PREFIX, take_lock
 from mount_support import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range, mount_in_foreground,
                            open_descriptor, pause_processes, requires_root, start_python,
@@ -157,6 +160,39 @@ def test_killed_truncation_removes_stores_of_another_process(cluster):
         os.pwrite(descriptor, b"z", 0)  # It waits for the truncation.
         os.fsync(descriptor)
     assert cluster.read_file("/file") in (b"z" + STORED_CONTENTS[1:size], b"z" + STORED_CONTENTS[1:])
+
+
+@mark_known_issue("a store between a killed truncation and the drop of its page is discarded, "
+                  "although another client has extended the file", is_deterministic=False)
+def test_store_follows_a_killed_truncation_and_another_clients_extension(cluster, mount_point):
+    """A paused reader delays the end of the truncation's handler, but not its commit."""
+    reader_process = mount_in_foreground(cluster, mount_point)
+    path = cluster.mount() / "file"
+    other_path, observer_path = (cluster.mount("-o", "noleases") / "file" for _ in range(2))
+    source = "os.truncate(sys.argv[1], 1)"
+    with (start_python(CALLER_SCRIPT, path, f"{MAP}; mapping[:]", f"{STORE}; mapping.flush()") as mapper,
+          open_descriptor(other_path, os.O_RDWR) as other_descriptor,
+          open_descriptor(mount_point / "file", os.O_RDONLY) as reader_descriptor,
+          start_python(CALLER_SCRIPT, path, "os.close(descriptor)", source) as caller,
+          ThreadPoolExecutor(1) as executor):
+        assert caller.stdout.readline() == "ready\n"
+        assert mapper.stdout.readline() == "ready\n"
+        assert os.pread(reader_descriptor, 1, 0) == b"x"
+        with pause_processes(reader_process.pid):
+            print(file=caller.stdin, flush=True)
+            wait_until(lambda: observer_path.stat().st_size == 1, "the truncation is committed")
+            caller.kill()
+            caller.wait(COMMAND_TIMEOUT_S)
+            extension = executor.submit(os.ftruncate, other_descriptor, 2 * PAGE_SIZE)
+            wait_until(lambda: observer_path.stat().st_size == 2 * PAGE_SIZE, "the extension is committed")
+            print(file=mapper.stdin, flush=True)
+            assert mapper.stdout.readline() == "calling\n"
+            exit_code = mapper.wait(COMMAND_TIMEOUT_S)
+        extension.result()
+    # The store gets SIGBUS if the kernel has the truncated size.
+    assert exit_code in (0, -signal.SIGBUS)
+    if exit_code == 0:
+        check_outcome(cluster.read_file("/file")[PAGE_SIZE:PAGE_SIZE + 1], b"y")
 
 
 MAX_SEEKING_THREAD_COUNT = 8  # Of the 16 refresh threads.
