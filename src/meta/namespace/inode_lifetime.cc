@@ -360,14 +360,7 @@ void InodeLifetime::retain_orphans(Transaction& transaction, SessionId session_i
   }
   release_opens(session_id);
   std::vector<InodeId> retained_ids;
-  // A leader of format version 5 would keep a listed upload even if a write needs its space.
-  const bool may_retain_uploads =
-      is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version);
   for (const InodeId inode_id : open_orphan_ids | std::views::take(kMaxRetainedOrphanCount)) {
-    if (!may_retain_uploads) {
-      const Result<Inode> inode = shard_.get_inodes().load(transaction, inode_id);
-      if (!inode || inode->is_linkable) continue;
-    }
     retained_ids.push_back(inode_id);
     retained_orphan_ids_.insert(inode_id);
   }

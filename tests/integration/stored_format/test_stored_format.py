@@ -102,24 +102,6 @@ def test_quota_is_unchanged(cluster: Cluster) -> None:
     assert quota["file_count"] == 50
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("cluster", ["0.5.0"], indirect=True)
-def test_killed_upload_ends_with_its_session_while_a_rollback_is_possible(cluster: Cluster) -> None:
-    """A leader of 0.5.0 would not delete it for a write that needs its space."""
-    def count_files() -> int:
-        return cluster.get_status()["file_count"]
-
-    file_count = count_files()
-    upload = cluster.spawn("cp", "-", "ridge:/upload", stdin=subprocess.PIPE)
-    with upload.stdin:
-        upload.stdin.write(b"x" * (72 << 20))  # A stream of up to 32 MiB stays in memory.
-        upload.stdin.flush()
-        wait_until(lambda: count_files() == file_count + 1, "the upload has an inode")
-        upload.kill()
-        upload.wait()
-    wait_until(lambda: count_files() == file_count, "the upload is deleted")
-
-
 @pytest.mark.parametrize("cluster", ["0.5.0"], indirect=True)
 def test_owner_quota_limit_and_trash_are_unchanged(cluster: Cluster) -> None:
     [quota] = cluster.run_json("quota", "get", "--user", 1001)

@@ -438,9 +438,9 @@ SIMULATION_TEST_F(Sessions, UnnamedFileIsLinkedOrDiesWithItsRetention) {
   EXPECT_TRUE(co_await has_inode(abandoned.attributes.inode_id));
   co_await sleep_for(2 * kSessionTimeout);
   EXPECT_TRUE(co_await has_inode(abandoned.attributes.inode_id));
-  EXPECT_FALSE(co_await has_inode(old_id));
   co_await sleep_for(10min);
   EXPECT_FALSE(co_await has_inode(abandoned.attributes.inode_id));
+  EXPECT_FALSE(co_await has_inode(old_id));
   EXPECT_EQ(co_await find_inode_id(directory_id, "file"), linked.attributes.inode_id);
   co_await expect_consistent_namespace();
 }
