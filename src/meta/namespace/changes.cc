@@ -69,13 +69,7 @@ Status check_link_quota(Shard& shard, Transaction& transaction, const Inode& ino
     RIDGE_TRY(quotas.check_growth(transaction, link.directory_id, {.file_count = 1}));
     RIDGE_TRY(quotas.check_owner_growth(transaction, inode, {.file_count = 1}));
   }
-  Charge charge = get_charge(inode);
-  if (inode.is_linkable && inode.size_at_unlink > 0) {
-    RIDGE_TRY(quotas.check_uncharged_bytes(transaction, inode));
-    Inode charged_inode = inode;
-    charged_inode.size_at_unlink = 0;
-    charge = get_charge(charged_inode);
-  }
+  const Charge charge = get_charge(inode);
   // Neither the trees that count the file nor those that already have this link grow.
   return quotas.check_growth(
       transaction, link.directory_id, charge.usage,

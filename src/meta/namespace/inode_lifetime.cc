@@ -49,7 +49,7 @@ bool has_reference_capability(const Shard& shard, const Caller& caller, const Se
 void end_orphan_charge(Shard& shard, InodeId inode_id) {
   const BackgroundTransaction transaction(shard.get_leadership());
   Result<Inode> inode = load_unlocked_inode(shard, *transaction, inode_id);
-  if (shard.get_intent_locks().take_wait_request() || !inode ||
+  if (shard.get_intent_locks().take_wait_request() || !inode || inode->is_linkable ||
       inode->size_at_unlink == inode->contents.layout.size)
     return;
   inode->size_at_unlink = inode->contents.layout.size;
@@ -98,10 +98,8 @@ InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_loc
                   auto record = decode_record<OpenFileListRecord>(value);
                   if (!is_reporting(session_id))
                     retention_end_times_[session_id] = get_time() + record.remaining_retention;
-                  for (const InodeId inode_id : record.inode_ids) {
+                  for (const InodeId inode_id : record.inode_ids)
                     record_open(session_id, inode_id, TimePoint::min());
-                    if (orphan_ids_.contains(inode_id)) retained_orphan_ids_.insert(inode_id);
-                  }
                   stored_open_ids_[session_id] = std::move(record.inode_ids);
                 });
   }
@@ -323,12 +321,6 @@ void InodeLifetime::store_orphan(Transaction& transaction, InodeId inode_id) {
   transaction.put(make_orphan_key(inode_id), encode(record));
 }
 
-void InodeLifetime::erase_orphan(Transaction& transaction, InodeId inode_id) {
-  if (orphan_ids_.erase(inode_id) == 0) return;
-  retained_orphan_ids_.erase(inode_id);
-  transaction.erase(make_orphan_key(inode_id));
-}
-
 void InodeLifetime::update_open_files(SessionId session_id) {
   const auto stored = stored_open_ids_.find(session_id);
   if (stored == stored_open_ids_.end()) return;
@@ -361,8 +353,9 @@ void InodeLifetime::retain_orphans(Transaction& transaction, SessionId session_i
   release_opens(session_id);
   std::vector<InodeId> retained_ids;
   for (const InodeId inode_id : open_orphan_ids | std::views::take(kMaxRetainedOrphanCount)) {
-    retained_ids.push_back(inode_id);
-    retained_orphan_ids_.insert(inode_id);
+    // A file that never had a name is an unfinished upload.
+    const Result<Inode> inode = shard_.get_inodes().load(transaction, inode_id);
+    if (inode && !inode->is_linkable) retained_ids.push_back(inode_id);
   }
   if (!retained_ids.empty()) tasks_.spawn(end_retained_charges(shard_, *this, retained_ids));
   std::ranges::copy(inode_ids | std::views::take(kMaxStoredOpenCount - retained_ids.size()),
@@ -414,21 +407,6 @@ bool InodeLifetime::has_known_live_open(InodeId inode_id) const {
                              [this](SessionId session_id) { return !is_expired(session_id); });
 }
 
-std::vector<InodeId> InodeLifetime::list_retained_orphans(InodeId first_id, size_t limit) const {
-  std::vector<InodeId> inode_ids;
-  for (auto entry = retained_orphan_ids_.lower_bound(first_id);
-       entry != retained_orphan_ids_.end() && inode_ids.size() < limit; ++entry)
-    inode_ids.push_back(*entry);
-  return inode_ids;
-}
-
-std::optional<Inode> InodeLifetime::find_retained_upload(Transaction& transaction, InodeId inode_id) {
-  if (!retained_orphan_ids_.contains(inode_id) || may_be_open_in_live_session(inode_id)) return std::nullopt;
-  Result<Inode> inode = load_unlocked_inode(shard_, transaction, inode_id);
-  if (shard_.get_intent_locks().take_wait_request() || !inode || !inode->is_linkable) return std::nullopt;
-  return std::move(*inode);
-}
-
 bool InodeLifetime::is_expired(SessionId session_id) const {
   return retention_end_times_.contains(session_id) &&
          shard_.get_sessions().find_active(session_id) == nullptr;
@@ -459,14 +437,13 @@ void InodeLifetime::adopt_orphan(Transaction& transaction, Inode& inode) {
   inode.former_directory_id = {};
   transaction.erase(make_orphan_key(inode.id));
   orphan_ids_.erase(inode.id);
-  retained_orphan_ids_.erase(inode.id);
 }
 
 void InodeLifetime::retire_inode(Transaction& transaction, Inode& inode) {
   if (!trash_.retain_inode(transaction, inode)) return erase_inode(transaction, inode);
   file_locks_.erase_locks(transaction, inode.id);
   shard_.get_inodes().store(transaction, inode);
-  erase_orphan(transaction, inode.id);
+  if (orphan_ids_.erase(inode.id) > 0) transaction.erase(make_orphan_key(inode.id));
 }
 
 void InodeLifetime::erase_inode(Transaction& transaction, Inode& inode) {
@@ -475,7 +452,7 @@ void InodeLifetime::erase_inode(Transaction& transaction, Inode& inode) {
   erase_xattrs(transaction, inode);
   file_locks_.erase_locks(transaction, inode.id);
   shard_.get_inodes().erase(transaction, inode.id);
-  erase_orphan(transaction, inode.id);
+  if (orphan_ids_.erase(inode.id) > 0) transaction.erase(make_orphan_key(inode.id));
 }
 
 void InodeLifetime::unlink_damaged_inode(Transaction& transaction, InodeId inode_id, const Link& link) {
@@ -511,7 +488,8 @@ bool InodeLifetime::reclaim_orphan(InodeId inode_id) {
     retire_inode(*transaction, *inode);
   } else {
     report_inconsistency(fmt::format("the unlinked inode {} does not exist", inode_id));
-    erase_orphan(*transaction, inode_id);
+    orphan_ids_.erase(inode_id);
+    transaction->erase(make_orphan_key(inode_id));
   }
   return true;
 }

@@ -26,9 +26,6 @@ class FileStore;
 // A session that expires may only be paused, so it keeps its opens for ShardOptions::orphan_retention. For a
 // later leader, they are stored as a list at the expiry, and before it in StoredOpens.
 //
-// That includes its uploads, the files that never had a name. They then count for no quota until they get
-// one, and a write that finds no space deletes them.
-//
 // After an override of this shard, other shards can have entries that its inodes do not record. Until
 // EntryRepairer has found them all, every inode but a directory stays an orphan when it loses its last link.
 class InodeLifetime {
@@ -68,10 +65,6 @@ class InodeLifetime {
   bool may_be_open_in_live_session(InodeId inode_id) const;
   // The same by the stored and reported opens alone, also while sessions have not reported to a new leader.
   bool has_known_live_open(InodeId inode_id) const;
-  // Returns up to `limit` orphans from `first_id` on that may be retained uploads.
-  std::vector<InodeId> list_retained_orphans(InodeId first_id, size_t limit) const;
-  // Returns the inode if it is an upload that only expired sessions have open.
-  std::optional<Inode> find_retained_upload(Transaction& transaction, InodeId inode_id);
   // Call it once every entry of this shard's inodes is recorded again after an override.
   void confirm_links();
   bool may_lack_links() const { return may_lack_links_; }
@@ -85,7 +78,6 @@ class InodeLifetime {
   void release_opens_before(SessionId session_id, TimePoint end_time);
   // For an inode that has no name and is not open. Erases it, unless the trash keeps it.
   void retire_inode(Transaction& transaction, Inode& inode);
-  void erase_orphan(Transaction& transaction, InodeId inode_id);
   void store_orphan(Transaction& transaction, InodeId inode_id);
   // Removes the files that are no longer open from the list of a session that has resumed.
   void update_open_files(SessionId session_id);
@@ -115,8 +107,7 @@ class InodeLifetime {
   OpenTable reported_closes_;  // The opens that an expired session does not retain.
   OpenTable orphan_holders_;   // The opens that are stored in the records of the orphans.
   absl::btree_set<InodeId> orphan_ids_;
-  absl::btree_set<InodeId> retained_orphan_ids_;  // Those that a session had open at its expiry.
-  absl::btree_set<InodeId> candidate_ids_;        // Orphans that may no longer be open.
+  absl::btree_set<InodeId> candidate_ids_;  // Orphans that may no longer be open.
   Condition candidates_changed_;
   StoredOpens stored_opens_{shard_.get_leadership(), [this] { return shard_.get_map().format_version; },
                             std::bind_front(&InodeLifetime::get_open_state, this)};

@@ -395,8 +395,6 @@ void TrashTable::purge_entry(Transaction& transaction, const TrashRecord& record
 }
 
 void TrashTable::purge_file(Transaction& transaction, PoolId pool_id, const TrashedFile& file) {
-  if (std::optional<Inode> upload = lifetime_.find_retained_upload(transaction, file.inode_id))
-    return lifetime_.erase_inode(transaction, *upload);
   const std::string key = make_age_key(pool_id, file.deletion_time, file.inode_id);
   const auto indexed_file = load_record<TrashedFile>(transaction, key);
   if (!indexed_file) return;
@@ -459,37 +457,8 @@ std::vector<TrashRecord> TrashTable::list_expiring_entries(Transaction& transact
   return records;
 }
 
-uint64_t TrashTable::measure_freed_bytes(Transaction& transaction, const Inode& inode,
-                                         std::span<const TrashCharge> charges, const TargetSet& target_ids) {
-  if (files_.are_blobs_retained(inode)) return 0;
-  uint64_t byte_count = 0;
-  for (const TrashCharge& charge : charges) byte_count += charge.stored_bytes;
-  return static_cast<uint64_t>(
-      std::ceil(static_cast<double>(byte_count) * measure_target_share(transaction, inode, target_ids)));
-}
-
-std::optional<SurveyTrashRequest::Reply> TrashTable::survey_uploads(Transaction& transaction,
-                                                                    const SurveyTrashRequest& request) {
-  if (request.target_ids.empty() || request.first_file.deletion_time != WallTime()) return std::nullopt;
-  const std::vector<InodeId> inode_ids =
-      lifetime_.list_retained_orphans(request.first_file.inode_id, kSurveyPageSize);
-  if (inode_ids.empty()) return std::nullopt;
-  SurveyTrashRequest::Reply reply{.next_file =
-                                      TrashedFile{WallTime(), InodeId{to_integer(inode_ids.back()) + 1}}};
-  const TargetSet target_ids(request.target_ids.begin(), request.target_ids.end());
-  for (const InodeId inode_id : inode_ids) {
-    const std::optional<Inode> inode = lifetime_.find_retained_upload(transaction, inode_id);
-    const uint64_t byte_count =
-        inode ? measure_freed_bytes(transaction, *inode, compute_charges(inode->contents.layout), target_ids)
-              : 0;
-    if (byte_count > 0) reply.oldest_files.push_back({WallTime(), inode_id, byte_count});
-  }
-  return reply;
-}
-
 SurveyTrashRequest::Reply TrashTable::survey_files(Transaction& transaction,
                                                    const SurveyTrashRequest& request) {
-  if (auto uploads = survey_uploads(transaction, request)) return std::move(*uploads);
   const auto total = stored_bytes_.find(request.pool_id);
   if (total == stored_bytes_.end()) return {};
   SurveyTrashRequest::Reply reply{total->second};
@@ -510,8 +479,12 @@ SurveyTrashRequest::Reply TrashTable::survey_files(Transaction& transaction,
   for (TrashedFile& file : reply.oldest_files) {
     const Result<Inode> inode = shard_.get_inodes().load(transaction, file.inode_id);
     if (!inode) report_inconsistency(fmt::format("inode {} of the trash does not exist", file.inode_id));
-    file.stored_bytes =
-        inode ? measure_freed_bytes(transaction, *inode, inode->trash_charges, target_ids) : 0;
+    file.stored_bytes = 0;
+    if (!inode || files_.are_blobs_retained(*inode)) continue;
+    uint64_t byte_count = 0;
+    for (const TrashCharge& charge : inode->trash_charges) byte_count += charge.stored_bytes;
+    file.stored_bytes = static_cast<uint64_t>(
+        std::ceil(static_cast<double>(byte_count) * measure_target_share(transaction, *inode, target_ids)));
   }
   std::erase_if(reply.oldest_files, [](const TrashedFile& file) { return file.stored_bytes == 0; });
   return reply;

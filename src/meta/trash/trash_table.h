@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include "meta/namespace/peer_messages.h"
 #include "meta/shard.h"
@@ -124,13 +123,6 @@ class TrashTable {
   void remove_charge(const TrashCharge& charge);
   void flush(Transaction& transaction);
   bool has_stored_clocks() const;
-  // Returns the estimated bytes that the deletion of `inode` frees on `target_ids`.
-  uint64_t measure_freed_bytes(Transaction& transaction, const Inode& inode,
-                               std::span<const TrashCharge> charges,
-                               const absl::btree_set<TargetId>& target_ids);
-  // The pages that precede the trash in a survey for full targets. Their files have no `deletion_time`.
-  std::optional<SurveyTrashRequest::Reply> survey_uploads(Transaction& transaction,
-                                                          const SurveyTrashRequest& request);
   void set_removal_time(Transaction& transaction, TrashedFile& file);
 
   Shard& shard_;

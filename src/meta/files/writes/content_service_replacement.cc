@@ -5,7 +5,6 @@
 #include "meta/files/writes/content_service.h"
 #include "meta/intent_locks.h"
 #include "meta/leases/range_lease_service.h"
-#include "meta/quota/quota_enforcer.h"
 
 namespace ridge {
 
@@ -35,7 +34,6 @@ Result<ReplaceContentsReply> ContentService::begin_replacement(RequestContext& c
   if (!staging_inode.is_linkable)
     return make_error(ErrorCode::kInvalidArgument, "staging_inode_id {} is not an unnamed file",
                       staging_inode.id);
-  RIDGE_TRY(state_.shard.get_quotas().check_uncharged_bytes(transaction, staging_inode));
   RIDGE_TRY(recall_range_leases(state_.shard, context, inode.id, {0, kMaxFileSize}));
   RIDGE_ASSIGN(const ChangePermit permit,
                check_change(state_, transaction, inode, ChangeKind::kReplacement, &staging_inode));
