@@ -87,7 +87,6 @@ Task<> FileWriter::wait_for_buffer_space(uint32_t user_id) {
 }
 
 Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source) {
-  if (source == WriteSource::kMapping) defer_truncated_stores(caller, offset, data);
   for (uint64_t position = 0; position < data.size();) {
     if (!is_leased(source)) co_await wait_for_buffer_space(caller.credentials.user_id);
     if (!is_from_mapping(source)) RIDGE_CO_TRY(return_failure(caller));
@@ -105,39 +104,6 @@ Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain 
     position += length;
   }
   co_return {};
-}
-
-void FileWriter::defer_truncated_stores(const Caller& caller, uint64_t offset, ByteChain& data) {
-  const auto entry = std::ranges::find_if(
-      queue_, [&](const auto& change) { return change->truncated_size < offset + data.size(); });
-  if (entry == queue_.end()) return;
-  Change& truncation = **entry;
-  const uint64_t kept_size = std::max(truncation.truncated_size, offset) - offset;
-  if (!truncation.deferred_stores)
-    truncation.deferred_stores = std::make_unique<Change::DeferredStores>(caller);
-  truncation.deferred_stores->buffer.write(offset + kept_size,
-                                           data.slice(kept_size, data.size() - kept_size));
-  data = data.slice(0, kept_size);
-  for (const uint32_t user_id : mapping_user_ids_) record_writer(user_id);
-}
-
-void FileWriter::enqueue_deferred_stores(const Change& failed_truncation) {
-  const auto& [caller, buffer] = *failed_truncation.deferred_stores;
-  const ByteChain data = buffer.get_packed_data();
-  const auto add_stores = [&] {
-    uint64_t position = 0;
-    for (ByteRange range : buffer.get_ranges()) {
-      while (!range.empty()) {
-        const uint64_t length = std::min(range.size(), kChunkSize - range.begin % kChunkSize);
-        buffer_write(caller, range.begin, data.slice(position, length), WriteSource::kMapping);
-        range.begin += length;
-        position += length;
-      }
-    }
-    seal_buffers();
-  };
-  run_before_incomplete_append(add_stores);
-  deferred_sequence_ = queued_sequence_;
 }
 
 void FileWriter::buffer_write(const Caller& caller, uint64_t offset, const ByteChain& data,
@@ -324,8 +290,7 @@ void FileWriter::seal_buffers() {
   }
 }
 
-std::shared_ptr<FileWriter::OperationResult> FileWriter::enqueue_operation(Operation operation,
-                                                                           uint64_t truncated_size) {
+std::shared_ptr<FileWriter::OperationResult> FileWriter::enqueue_operation(Operation operation) {
   auto result = std::make_shared<OperationResult>();
   run_before_incomplete_append([&] {
     seal_buffers();
@@ -333,18 +298,16 @@ std::shared_ptr<FileWriter::OperationResult> FileWriter::enqueue_operation(Opera
     barrier_sequence_ = change.sequence = ++queued_sequence_;
     change.operation = std::move(operation);
     change.operation_result = result;
-    change.truncated_size = truncated_size;
   });
   wake_committer();
   return result;
 }
 
-Task<Result<Attributes>> FileWriter::run_in_order(uint32_t user_id, Operation operation,
-                                                  uint64_t truncated_size) {
+Task<Result<Attributes>> FileWriter::run_in_order(uint32_t user_id, Operation operation) {
   // The append may have ended early, and then its bytes precede this call.
   if (is_append_incomplete()) co_await wait_for_complete_append();
   record_writer(user_id);
-  const auto result = enqueue_operation(std::move(operation), truncated_size);
+  const auto result = enqueue_operation(std::move(operation));
   co_await result->wait();
   if (result->get_value()) RIDGE_CO_TRY(co_await wait_for_invalidation());
   co_return result->get_value();
@@ -356,8 +319,7 @@ Task<Result<Attributes>> FileWriter::set_attributes(Credentials credentials, Att
       bind_mutation(context_.caller, inode_id_,
                     SetAttributesRequest{.header = make_header(std::move(credentials)), .change = change});
   if (!change.size || change.is_extension_only) return run_in_order(user_id, std::move(operation));
-  return run_in_order(user_id, std::bind_front(&FileWriter::run_truncation, this, std::move(operation)),
-                      *change.size);
+  return run_in_order(user_id, std::bind_front(&FileWriter::run_truncation, this, std::move(operation)));
 }
 
 Task<Result<Attributes>> FileWriter::punch_hole(Credentials credentials, ByteRange range) {
@@ -376,8 +338,7 @@ Task<Result<Attributes>> FileWriter::begin_truncation(Credentials credentials) {
                                       CommitWriteRequest{.header = make_header(std::move(credentials)),
                                                          .write = {.should_truncate = true},
                                                          .should_keep_snapshot = true});
-  return run_in_order(user_id, std::bind_front(&FileWriter::run_truncation, this, std::move(operation)),
-                      /*truncated_size=*/0);
+  return run_in_order(user_id, std::bind_front(&FileWriter::run_truncation, this, std::move(operation)));
 }
 
 void FileWriter::end_truncation(const Credentials& credentials) {
@@ -403,7 +364,6 @@ Task<> FileWriter::flush() {
   seal_buffers();
   flushed_sequence_ = queued_sequence_;
   co_await wait_for_sequence(flushed_sequence_);
-  if (deferred_sequence_ != 0) co_await wait_for_sequence(deferred_sequence_);
 }
 
 Task<> FileWriter::publish_changes([[maybe_unused]] std::shared_ptr<FileWriter> self) {

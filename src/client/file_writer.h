@@ -194,14 +194,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void add_to_buffer(const Caller& caller, Change& change, uint64_t offset, const ByteChain& data,
                      WriteSource source = WriteSource::kCall);
   void seal_buffer(Change& change);
-  // `truncated_size` is that of Change.
-  std::shared_ptr<OperationResult> enqueue_operation(Operation operation,
-                                                     uint64_t truncated_size = UINT64_MAX);
-  Task<Result<Attributes>> run_in_order(uint32_t user_id, Operation operation,
-                                        uint64_t truncated_size = UINT64_MAX);
-  // Moves the bytes of `data` that a queued truncation removes into its `deferred_stores`.
-  void defer_truncated_stores(const Caller& caller, uint64_t offset, ByteChain& data);
-  void enqueue_deferred_stores(const Change& failed_truncation);
+  std::shared_ptr<OperationResult> enqueue_operation(Operation operation);
+  Task<Result<Attributes>> run_in_order(uint32_t user_id, Operation operation);
   Task<> wait_for_sequence(uint64_t sequence);
   // Fills the empty `extents`. Returns the sequence of the first queued change among them, or UINT64_MAX.
   uint64_t collect_extents(ByteRange range, std::vector<BufferedExtent>& extents) const;
@@ -281,11 +275,10 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   std::deque<std::unique_ptr<Change>> queue_;
 
   // Changes are numbered from 1 as they enter the queue. Each of these is the number of the last one that:
-  uint64_t queued_sequence_ = 0;    // entered the queue;
-  uint64_t sent_sequence_ = 0;      // was sent to the shard;
-  uint64_t barrier_sequence_ = 0;   // is not a write at a known offset;
-  uint64_t flushed_sequence_ = 0;   // a flush() waits for;
-  uint64_t deferred_sequence_ = 0;  // has deferred stores.
+  uint64_t queued_sequence_ = 0;   // entered the queue;
+  uint64_t sent_sequence_ = 0;     // was sent to the shard;
+  uint64_t barrier_sequence_ = 0;  // is not a write at a known offset;
+  uint64_t flushed_sequence_ = 0;  // a flush() waits for.
 
   const Generation initial_generation_ = attributes_.data_generation;
   Generation written_generation_ = 0;       // Of this writer's last commit.

@@ -16,11 +16,6 @@ inline bool is_leased(WriteSource source) {
 
 // A buffer of bytes, or an operation that is ordered with the buffers.
 struct FileWriter::Change {
-  struct DeferredStores {
-    Caller caller;
-    ExtentBuffer buffer;  // By file offset.
-  };
-
   bool is_append() const { return !operation && !chunk_index; }
   // Adds the buffered bytes in `range` to `extents`. Both have file offsets.
   void collect_extents(ByteRange range, std::vector<BufferedExtent>& extents) const;
@@ -31,10 +26,6 @@ struct FileWriter::Change {
 
   Operation operation;
   std::shared_ptr<OperationResult> operation_result;
-  // Set for a truncation. The kernel writes pages back during one only if its caller was killed. The stores
-  // beyond this size then wait in `deferred_stores`, and are written only if the truncation fails.
-  uint64_t truncated_size = UINT64_MAX;
-  std::unique_ptr<DeferredStores> deferred_stores;
   bool precedes_discarded_bytes = false;  // So `operation` does not replace them.
 
   Credentials credentials;

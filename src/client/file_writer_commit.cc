@@ -88,7 +88,6 @@ Task<> FileWriter::run_first_operation() {
     record_reply(std::move(*reply));
   } else {
     change.operation_result->set_value(reply.error());
-    if (change.deferred_stores) enqueue_deferred_stores(change);
   }
   queue_.pop_front();
 }

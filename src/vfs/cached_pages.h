@@ -46,7 +46,6 @@ struct CachedPages {
   bool has_started_page_read = false;
   Generation page_generation = 0;  // No page lacks another client's save up to this one.
   uint64_t unconfirmed_size = 0;   // Set by a write that extended the last page, if the kernel may lack it.
-  uint64_t read_end = UINT64_MAX;  // The highest of the page reads since the last track_truncation(), if any.
   RangeList recently_read_ranges;  // Since the last run_write() of their bytes.
   RangeList possible_sizes;  // Includes each offset that the kernel can have chosen for the next append.
   uint64_t write_end = 0;    // Of the last write request. The kernel raises a smaller size to it.

@@ -140,11 +140,7 @@ Task<Status> handle_write_back(Request& request, uint64_t handle_id, uint64_t of
   const auto handle = get_handle(request, handle_id);
   const size_t size = data.size();
   request.count_written_bytes(size);
-  MountContext& context = request.get_context();
-  const bool follows_abandoned_change =
-      context.abandoned_file_changes.has_request(to_integer(handle->leased_inode_id));
-  RIDGE_CO_TRY(co_await context.page_cache.write_pages(handle->file, offset, std::move(data),
-                                                       follows_abandoned_change));
+  RIDGE_CO_TRY(co_await request.get_context().page_cache.write_pages(handle->file, offset, std::move(data)));
   request.reply(&KernelChannel::send_written_size, size);
   co_return {};
 }

@@ -237,7 +237,6 @@ Task<Result<ByteChain>> PageCache::read_pages(OpenFile& file, ByteRange range, p
     RIDGE_CO_TRY(add_pages_to_watchdog(inode_id, range.end));
     if (bounds.has_padded_page()) state->add_possible_size(end_offset);
     state->has_pages = true;
-    state->read_end = std::max(state->read_end, bounds.minimum);
     // mmap(2) drops the file's pages, so each page that gets a store was read after an open with O_RDWR.
     if (state->has_writable_handle) {
       mapped_inode_ids_.insert(inode_id);
@@ -563,8 +562,7 @@ Task<bool> PageCache::write_merged_ranges(OpenFile& file, const CachedPages& sta
   }
 }
 
-Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain data,
-                                    bool follows_abandoned_change) {
+Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain data) {
   const std::shared_ptr<CachedPages> state = find_file(file.get_inode_id());
   const uint64_t id = *state->write_back_ids.insert(++state->write_back_count).first;
   const absl::Cleanup finish_write_back = [&] {
@@ -573,17 +571,10 @@ Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain d
   };
   RangeList ranges = state->snapshots.find_changed_ranges(offset, data);
   for (const ByteRange range : state->changing_ranges) ranges = subtract_ranges(ranges, {range});
-  if (std::optional<Attributes> attributes =
-          follows_abandoned_change ? client_.find_committed_attributes(file.get_inode_id()) : std::nullopt) {
-    client_.apply_buffered_writes(*attributes);
-    // A page read can be the first to show that another client has extended the file again.
-    ranges = subtract_ranges(
-        ranges, {{std::max(attributes->size, std::min(state->read_end, kMaxFileSize)), UINT64_MAX}});
-  }
   // Small integers in a new file leave hundreds of ranges in each page, which are slow to commit. A merge
   // waits for the rest of an append, which can be waiting for this write-back.
   if (ranges.size() <= 1 || ranges.size() <= data.size() / kMinBytesPerRange || file.is_append_incomplete() ||
-      follows_abandoned_change || !co_await write_merged_ranges(file, *state, offset, data, ranges)) {
+      !co_await write_merged_ranges(file, *state, offset, data, ranges)) {
     if (count_bytes(ranges) < data.size()) file.record_dirty_pages({offset, offset + data.size()});
     for (const ByteRange range : ranges) {
       RIDGE_CO_TRY(co_await file.write(range.begin, data.slice(range.begin - offset, range.size()),

@@ -104,7 +104,6 @@ class PageCache final : private ExternalCache {
   // destroyed. The handler of a killed caller can end during the next truncation.
   [[nodiscard]] auto track_truncation(InodeId inode_id) {
     const TimePoint start_time = inodes_.find_or_add(inode_id).truncation_time.emplace(get_time());
-    if (const std::shared_ptr<CachedPages> file = find_file(inode_id)) file->read_end = 0;
     return absl::Cleanup([this, inode_id, start_time] {
       std::optional<TimePoint>& latest_time = inodes_.find_or_add(inode_id).truncation_time;
       if (latest_time == start_time) latest_time.reset();
@@ -121,9 +120,7 @@ class PageCache final : private ExternalCache {
   Task<Status> run_extensible_write(InodeId inode_id, ByteRange range, uint64_t old_size,
                                     Task<Status> change);
   // Handles the kernel's write-back of dirty pages. It keeps other clients' changes of their other bytes.
-  // With `follows_abandoned_change`, it omits the bytes that a truncation has removed without the kernel's
-  // knowledge.
-  Task<Status> write_pages(OpenFile& file, uint64_t offset, ByteChain data, bool follows_abandoned_change);
+  Task<Status> write_pages(OpenFile& file, uint64_t offset, ByteChain data);
   // Returns true if write_pages() was called since the file's first open.
   bool has_written_pages(InodeId inode_id) const;
   // Returns once the kernel has neither the bytes nor the size of the writes that failed saves have
