@@ -1,23 +1,19 @@
-# Mapped stores extended a file after its killed truncation
+# Mapped stores extend a file after its killed truncation
 
-Found by a model-run check that kills random file operations. 0.5.0 has it too.
+Found by a model-run check that kills random file operations. 0.5.0 has it too. It is open: the one attempt was undone.
 
-**Symptom.** A process was killed while its truncation to 0 bytes waited. The file then had zeros, followed by an earlier store into its mapping.
+**Symptom.** A process is killed while its truncation to 0 bytes waits. The file then has zeros, followed by an earlier store into its mapping.
 
-**Cause.** The kernel discards dirty pages only after a successful truncation. Their write-back follows the EINTR, and was queued behind the truncation, which still commits.
+**Cause.** The kernel discards dirty pages only after a successful truncation. Their write-back follows the EINTR, and is queued behind the truncation, which still commits.
 
-**Fix.** While the truncation is queued, `FileWriter` defers the stores beyond its size, and writes them only if it fails. A flush waits for those too.
-From the commit until the pages are dropped, a write-back omits the bytes beyond the file's size. A later page read raises that bound, because another client may have extended the file.
+**Tests.** `test_killed_truncation_removes_earlier_stores` and `test_killed_truncation_removes_stores_of_another_process` are expected to fail.
 
-**Rejected without an attempt.** A write-back that waits for the commit: the exit of the killed process waits for it, and so does a recall. Discarding the stores at once would lose them if the truncation fails.
+**Attempt (c2f7c3e5).** While the truncation was queued, `FileWriter` deferred the stores beyond its size, and wrote them only if it failed.
+From the commit until the pages were dropped, a write-back omitted the bytes beyond the file's size.
 
-**Tests.** `test_killed_truncation_removes_earlier_stores`, `test_killed_truncation_removes_stores_of_another_process` and `DeferredStores.*`, which also lets the truncation fail.
+**Why it was undone.** That size lacks another client's extension until the mount learns of it. A model-run test showed that a store beyond it was then discarded although `msync` succeeded, in 7 of 7 runs.
+That is worse than the bug. `test_store_follows_a_killed_truncation_and_another_clients_extension` shows it. Without a kill, a store during the running truncation is lost in the same way, with or without the attempt.
 
-**Cost.** The deferred stores do not count against the write budget. They are at most the file's dirty pages.
+**Not tried.** Dropping the pages at the commit, before `wait_for_invalidation`.
 
-**What remains.** By the code, the stores still come back if the truncation commits although its request times out, if their write-back waits for buffer space across the commit,
-or if another client extends the file before the drop.
-
-**Open regression**, found by a model-run test of this fix. The bound is the writer's committed size, which lacks another client's extension until the mount learns of it.
-A store beyond the bound in that interval is discarded, although `msync` succeeds. A paused third mount keeps the interval open for over 0.3 s.
-`test_store_follows_a_killed_truncation_and_another_clients_extension` is expected to fail.
+**Rejected.** A write-back that waits for the commit: the exit of the killed process waits for it, and so does a recall. Discarding the stores at once would lose them if the truncation fails.

@@ -1,4 +1,4 @@
-"""Open bugs of the unnamed file that a killed upload leaves. The README lists them."""
+"""The unnamed file of a killed upload must not outlast its session."""
 
 import os
 import subprocess
@@ -6,7 +6,6 @@ import subprocess
 import pytest
 
 from harness import Cluster, wait_until
-from known_issues import check_outcome, mark_known_issue
 
 MIB = 1 << 20
 pytestmark = pytest.mark.slow
@@ -14,7 +13,7 @@ pytestmark = pytest.mark.slow
 
 @pytest.fixture
 def cluster(start_cluster) -> Cluster:
-    """Has no named file, and the upload of an expired session in more than half of its space."""
+    """Has no named file. The upload of an expired session took more than half of its space."""
     cluster = start_cluster("--capacity", "256M", "--failure-delay", "10s", storage_count=3)
     cluster.run("quota", "set", "ridge:/")
 
@@ -32,17 +31,15 @@ def cluster(start_cluster) -> Cluster:
     return cluster
 
 
-@mark_known_issue("the space check counts the trash as free, but not the uploads of expired sessions")
 def test_fallocate_counts_a_killed_upload_as_free_space(cluster):
     allocation = subprocess.run(["fallocate", "--length", "250M", cluster.mount() / "file"], check=False)
-    check_outcome(allocation.returncode, 0)
+    assert allocation.returncode == 0
 
 
-@mark_known_issue("the upload of an expired session is resynced and repaired like a named file")
 def test_waits_ignore_a_killed_upload(cluster):
     cluster.run_local("kill", "storage-0")
     cluster.run_local("kill", "storage-1")
     wait_until(lambda: [node["state"] for node in cluster.run_json("server", "list")].count("failed") == 2,
                "both servers have failed", interval_s=0.5)
     waits = [cluster.run(name, "wait", "--timeout", "30s", exit_code=None) for name in ("resync", "repair")]
-    check_outcome([wait.returncode for wait in waits], [0, 0])
+    assert [wait.returncode for wait in waits] == [0, 0]

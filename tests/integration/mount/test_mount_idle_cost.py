@@ -29,12 +29,12 @@ def write_read_and_stat(path: Path) -> None:
 
 @pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer can add threads")
 def test_idle_mount_keeps_three_threads(shared_cluster: Cluster, store_directory: str,
-                                      mount_point: Path) -> None:
+                                        mount_point: Path) -> None:
     process = mount_in_foreground(shared_cluster, mount_point)
     paths = [Path(f"{mount_point}{store_directory}/{index}") for index in range(8)]
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(write_read_and_stat, paths))
-    wait_until(lambda: count_threads(process.pid) <= 3, "only the event loop and the two caller readers remain")
+    wait_until(lambda: count_threads(process.pid) <= 3, "only the event loop and the caller readers remain")
     write_read_and_stat(paths[0])
 
 

@@ -126,8 +126,16 @@ def test_extending_fallocate_follows_a_killed_change(cluster):
 
 STORE = f"mapping[{PAGE_SIZE}:{PAGE_SIZE + 20}] = b'y' * 20"
 STORED_CONTENTS = b"x" * PAGE_SIZE + b"y" * 20 + b"x" * (PAGE_SIZE - 20)
+KEPT_STORES_REASON = "the kernel keeps its dirty pages after a failed truncation, and writes them back"
 
 
+def check_truncation(contents, size):
+    """The killed truncation to `size` must have had its whole effect, or none."""
+    if contents != b"z" + STORED_CONTENTS[1:]:
+        check_outcome(contents, b"z" + STORED_CONTENTS[1:size])
+
+
+@mark_known_issue(KEPT_STORES_REASON, is_deterministic=False)
 @pytest.mark.parametrize("size", [0, PAGE_SIZE + 7])
 def test_killed_truncation_removes_earlier_stores(cluster, size):
     path = cluster.mount() / "file"
@@ -138,9 +146,10 @@ def test_killed_truncation_removes_earlier_stores(cluster, size):
             pass
         os.pwrite(descriptor, b"z", 0)  # It waits for the truncation.
         os.fsync(descriptor)
-    assert cluster.read_file("/file") in (b"z" + STORED_CONTENTS[1:size], b"z" + STORED_CONTENTS[1:])
+    check_truncation(cluster.read_file("/file"), size)
 
 
+@mark_known_issue(KEPT_STORES_REASON, is_deterministic=False)
 def test_killed_truncation_removes_stores_of_another_process(cluster):
     """The caller closes no file, so the page is written back after the commit."""
     path, size = cluster.mount() / "file", PAGE_SIZE + 7
@@ -159,11 +168,9 @@ def test_killed_truncation_removes_stores_of_another_process(cluster):
             caller.wait(COMMAND_TIMEOUT_S)
         os.pwrite(descriptor, b"z", 0)  # It waits for the truncation.
         os.fsync(descriptor)
-    assert cluster.read_file("/file") in (b"z" + STORED_CONTENTS[1:size], b"z" + STORED_CONTENTS[1:])
+    check_truncation(cluster.read_file("/file"), size)
 
 
-@mark_known_issue("a store between a killed truncation and the drop of its page is discarded, "
-                  "although another client has extended the file", is_deterministic=False)
 def test_store_follows_a_killed_truncation_and_another_clients_extension(cluster, mount_point):
     """A paused reader delays the end of the truncation's handler, but not its commit."""
     reader_process = mount_in_foreground(cluster, mount_point)
@@ -192,7 +199,7 @@ def test_store_follows_a_killed_truncation_and_another_clients_extension(cluster
     # The store gets SIGBUS if the kernel has the truncated size.
     assert exit_code in (0, -signal.SIGBUS)
     if exit_code == 0:
-        check_outcome(cluster.read_file("/file")[PAGE_SIZE:PAGE_SIZE + 1], b"y")
+        assert cluster.read_file("/file")[PAGE_SIZE:PAGE_SIZE + 1] == b"y"
 
 
 MAX_SEEKING_THREAD_COUNT = 8  # Of the 16 refresh threads.

@@ -71,30 +71,6 @@ SIMULATION_TEST_F(TrashSpace, ConcurrentWritersPurgeInProportionToTheirBytes) {
 }
 
 // One attempt sends the file to all three full targets, which takes longer than the retry period.
-SIMULATION_TEST_F(TrashSpace, WritersGetTheSpaceOfAnExpiredUploadBeforeThatOfTheTrash) {
-  co_await start_cluster({.storage_count = 3, .target = {.capacity_bytes = kTargetCapacity}, .has_trash = true});
-  const TestFile removed_file = co_await put_file("removed", kFileSize, kOneMirror);
-  co_await remove_file(removed_file);
-  size_t block_count = 0;
-  {
-    const std::unique_ptr<Client> crashing_client = co_await connect_client();
-    CO_ASSERT_ASSIGN(OpenFile upload,
-                     co_await crashing_client->create_unnamed_file({}, {kRootInode, "upload"}, {.policy = kOneMirror}));
-    for (; (co_await get_disk_totals()).available_bytes > 10 * kFileSize; ++block_count) {
-      CO_ASSERT_OK(co_await upload.write(block_count * kChunkSize, Bytes::take_string(make_random_bytes(kFileSize))));
-      CO_ASSERT_OK(co_await upload.sync());
-    }
-  }
-  co_await sleep_for(2min);
-  const uint64_t trash_bytes = co_await measure_trash(get_connection(), PoolId{});
-  EXPECT_GT(trash_bytes, 0);
-  EXPECT_LT((co_await get_disk_totals()).available_bytes, 20 * kFileSize);
-  co_await restart_leader();
-  co_await sleep_for(20s);
-  co_await put_burst(block_count / 4);
-  EXPECT_EQ(co_await measure_trash(get_connection(), PoolId{}), trash_bytes);
-}
-
 SIMULATION_TEST_F(TrashSpace, WriterOnASlowLinkGetsTheSpaceOfItsPurge) {
   const std::vector<TestFile> files = co_await fill_cluster();
   for (size_t index = 0; index < 90; ++index) co_await remove_file(files[index]);

@@ -418,8 +418,8 @@ SIMULATION_TEST_F(Sessions, PauseOfAllMetadataNodesExpiresNoSession) {
   EXPECT_TRUE(co_await has_inode(inode_id));
 }
 
-SIMULATION_TEST_F(Sessions, UnnamedFileIsLinkedOrDiesWithItsRetention) {
-  CO_ASSERT_OK(co_await start({.orphan_retention = 10min}));
+SIMULATION_TEST_F(Sessions, UnnamedFileIsLinkedOrDiesWithItsSession) {
+  CO_ASSERT_OK(co_await start());
   const InodeId directory_id = co_await create_directory_on(ShardId{2});
   const InodeId old_id = co_await create_file(directory_id, "file");
   const CreateRequest request{
@@ -437,8 +437,6 @@ SIMULATION_TEST_F(Sessions, UnnamedFileIsLinkedOrDiesWithItsRetention) {
   EXPECT_FALSE(co_await has_inode(closed.attributes.inode_id));
   EXPECT_TRUE(co_await has_inode(abandoned.attributes.inode_id));
   co_await sleep_for(2 * kSessionTimeout);
-  EXPECT_TRUE(co_await has_inode(abandoned.attributes.inode_id));
-  co_await sleep_for(10min);
   EXPECT_FALSE(co_await has_inode(abandoned.attributes.inode_id));
   EXPECT_FALSE(co_await has_inode(old_id));
   EXPECT_EQ(co_await find_inode_id(directory_id, "file"), linked.attributes.inode_id);
