@@ -148,6 +148,15 @@ Status QuotaEnforcer::check_size(Transaction& transaction, const Inode& inode, u
       get_content_usage(layout.mirrors, size) - get_content_usage(layout.mirrors, layout.size), source);
 }
 
+Status QuotaEnforcer::check_uncharged_bytes(Transaction& transaction, const Inode& inode) {
+  const FileLayout& layout = inode.contents.layout;
+  const uint64_t byte_count = std::min(layout.size, inode.size_at_unlink);
+  if (byte_count == 0) return {};
+  return check_inode_growth(transaction, inode,
+                            get_content_usage(layout.mirrors, layout.size) -
+                                get_content_usage(layout.mirrors, layout.size - byte_count));
+}
+
 bool QuotaEnforcer::is_known_to_lack_room(Transaction& transaction, const Inode& inode, uint64_t byte_count) {
   const FileLayout& layout = inode.contents.layout;
   const Usage growth = get_content_usage(layout.mirrors, layout.size + byte_count) -

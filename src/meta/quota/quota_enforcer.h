@@ -43,6 +43,8 @@ class QuotaEnforcer {
   // The same for a file that is going to have `size`, with the bytes of `source` if that is set.
   Status check_size(Transaction& transaction, const Inode& inode, uint64_t size,
                     const Inode* source = nullptr);
+  // The same for the bytes of a removed file whose charge has ended, before it is opened again.
+  Status check_uncharged_bytes(Transaction& transaction, const Inode& inode);
   // True if the last known usage of a quota of the file leaves no room for `byte_count`. It asks no shard.
   bool is_known_to_lack_room(Transaction& transaction, const Inode& inode, uint64_t byte_count);
   // Returns InodeReply::quota_room_bytes, which is zero while the file's trees are unknown. It asks no shard.
