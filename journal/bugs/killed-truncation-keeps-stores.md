@@ -12,7 +12,7 @@ Found by a model-run check that kills random file operations. 0.5.0 has it too. 
 From the commit until the pages were dropped, a write-back omitted the bytes beyond the file's size.
 
 **Why it was undone.** That size lacks another client's extension until the mount learns of it. A model-run test showed that a store beyond it was then discarded although `msync` succeeded, in 7 of 7 runs.
-That is worse than the bug. `test_store_follows_a_killed_truncation_and_another_clients_extension` shows it. Without a kill, a store during the running truncation is lost in the same way, with or without the attempt.
+That is worse than the bug. `test_store_follows_a_truncation_and_another_clients_extension` shows it. Without a kill, a store during the running truncation is lost in the same way, with or without the attempt.
 
 **Not tried.** Dropping the pages at the commit, before `wait_for_invalidation`.
 

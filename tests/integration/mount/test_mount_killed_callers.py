@@ -171,7 +171,9 @@ def test_killed_truncation_removes_stores_of_another_process(cluster):
     check_truncation(cluster.read_file("/file"), size)
 
 
-def test_store_follows_a_killed_truncation_and_another_clients_extension(cluster, mount_point):
+@pytest.mark.parametrize("is_killed", [True, pytest.param(False, marks=mark_known_issue(
+    "a store beyond the size of a running truncation is discarded", is_deterministic=False))])
+def test_store_follows_a_truncation_and_another_clients_extension(cluster, mount_point, is_killed):
     """A paused reader delays the end of the truncation's handler, but not its commit."""
     reader_process = mount_in_foreground(cluster, mount_point)
     path = cluster.mount() / "file"
@@ -188,8 +190,9 @@ def test_store_follows_a_killed_truncation_and_another_clients_extension(cluster
         with pause_processes(reader_process.pid):
             print(file=caller.stdin, flush=True)
             wait_until(lambda: observer_path.stat().st_size == 1, "the truncation is committed")
-            caller.kill()
-            caller.wait(COMMAND_TIMEOUT_S)
+            if is_killed:
+                caller.kill()
+                caller.wait(COMMAND_TIMEOUT_S)
             extension = executor.submit(os.ftruncate, other_descriptor, 2 * PAGE_SIZE)
             wait_until(lambda: observer_path.stat().st_size == 2 * PAGE_SIZE, "the extension is committed")
             print(file=mapper.stdin, flush=True)
@@ -199,7 +202,7 @@ def test_store_follows_a_killed_truncation_and_another_clients_extension(cluster
     # The store gets SIGBUS if the kernel has the truncated size.
     assert exit_code in (0, -signal.SIGBUS)
     if exit_code == 0:
-        assert cluster.read_file("/file")[PAGE_SIZE:PAGE_SIZE + 1] == b"y"
+        check_outcome(cluster.read_file("/file")[PAGE_SIZE:PAGE_SIZE + 1], b"y")
 
 
 MAX_SEEKING_THREAD_COUNT = 8  # Of the 16 refresh threads.
