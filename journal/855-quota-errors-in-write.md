@@ -3,6 +3,8 @@
 Programs such as SQLite [rely on a successful `write`](bugs/sqlite-checkpoint-at-quota.md), because a local file system charges the quota there.
 A mount saved a write at once only if its file was within 16 KiB of a limit at the open.
 
+This decision alone still lost SQLite's commits, even with one mount, because nothing sets the room aside. [896](896-growth-under-quotas.md) amends it.
+
 ## Decision
 
 The reply to an open for writing carries the room that the file's shard has reserved in the file's quotas. The mount subtracts all that it buffers, for any file.

@@ -131,6 +131,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [845](845-sufficient-answers.md) Which targets can vouch for a sole voter's disk
 - [846](846-absence-records.md) A voter without a replica
 - [850](850-removal-of-damaged-inodes.md) The removal of a damaged inode
+- [905](905-index-to-all-targets.md) A sole voter sends its index to all targets
 
 ## Namespace, sessions, leases and locks
 
@@ -174,6 +175,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [795](795-speed-of-a-removal.md) The speed of a removal, alone and beside a burst
 - [801](801-shares-of-shared-state.md) A share of the space, the trash and the audit log for each user
 - [855](855-quota-errors-in-write.md) Quota errors come from `write`
+- [896](896-growth-under-quotas.md) Growth under quotas
 
 ## The mount
 
@@ -223,6 +225,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [806](806-no-polling-between-slow-calls.md) No polling for callers that mostly wait
 - [830](830-descendants-of-a-lock-user.md) A lock covers the descendants of its user
 - [865](865-moves-that-no-request-confirms.md) Moves of a directory's node that no request confirms
+- [900](900-stores-beside-a-truncation.md) 900. Mapped stores beside a truncation
 
 ## Security
 
@@ -274,6 +277,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [820](820-where-the-time-goes.md) Where the time goes after the speed work
 - [821](821-checkpoint-runs.md) Checkpoint runs of 5d4209b6 and 7ffb4314
 - [870](870-open-overload-issues.md) 870. Four issues of overload that stay open
+- [895](895-cost-of-the-fixes.md) The cost of the bug fixes: checkpoint runs of dd35b1a8 and 7ffb4314
 
 ## Simulation and independent checks
 

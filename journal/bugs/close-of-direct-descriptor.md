@@ -8,7 +8,7 @@ Found by a model-run check of the released programs.
 
 **Fix.** Each write of a handle that may have no descriptor is saved before its reply. A handle gets that way in two cases: io_uring has opened it (on a worker,
 or inline with `O_NONBLOCK`), or a descriptor was registered and closed, which sends a FLUSH. Only then is the next write inspected. A write in a system call
-has a descriptor, so a FLUSH will follow. For any other, the mount counts the writer's descriptors of the file, and saves if it has more handles than that.
+has a descriptor, so a FLUSH will follow. For any other, the mount counts the writer's writable descriptors of the file, and saves if it has more writable handles than that.
 
 **Rejected.** Saving every write of io_uring: databases would pay a commit for each write. Inspecting the first write of every handle: that is the burst's path.
 

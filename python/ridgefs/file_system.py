@@ -23,7 +23,7 @@ from fsspec.utils import stringify_path
 from ridgefs import _binding, local_transfer, patterns, ranges
 from ridgefs.connection import (Request, Settings, decode_name, encode_path, execute_requests,
                                 raise_first_error)
-from ridgefs.errors import MISSING_ERRORS, convert_read_errors
+from ridgefs.errors import MISSING_ERRORS, convert_read_errors, mark_store_errors
 from ridgefs.file import CachingReader, CompressedWriter, RawFile, add_buffer
 from ridgefs.path_pairs import PairVisitor, convert_paths
 from ridgefs.transaction import LayeredFile, RidgeTransaction
@@ -357,7 +357,7 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
                    on_error: str = _DEFAULT_RANGE_ERROR_MODE, **options: Any) -> list[Any]:
         values = self._read_ranges(paths, starts if isinstance(starts, list) else [starts] * len(paths),
                                    ends if isinstance(ends, list) else [ends] * len(paths))
-        return raise_first_error(values) if on_error == "raise" else values
+        return raise_first_error(values) if on_error == "raise" else mark_store_errors(values)
 
     def cat(self, path: Path | list[AnyPath], recursive: bool = False, on_error: str = "raise",
             start: int | None = None, end: int | None = None, **options: Any) -> Any:

@@ -421,6 +421,15 @@ void Client::set_discard_handler(std::function<void(InodeId)> handler) {
 
 Task<Result<Attributes>> Client::set_attributes(Credentials credentials, InodeId inode_id,
                                                 AttributeChange change) {
+  ClientContext& context = implementation_->context;
+  // The old size is not known, so this is an upper bound.
+  GrowthLedger::Account growth(context.growth_ledger);
+  growth.set_byte_count(change.size.value_or(0));
+  if (growth.get_byte_count() > 0 && context.growth_ledger.has_buffered_growth()) {
+    QuotaEstimate estimate(context);
+    co_await estimate.refresh(inode_id);
+    if (!estimate.has_room(0)) co_await context.growth_ledger.flush_files();
+  }
   Attributes attributes;
   if (FileWriter* writer = implementation_->find_writer(inode_id)) {
     const std::shared_ptr<FileWriter> reference = writer->shared_from_this();

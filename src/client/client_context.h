@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "client/client_options.h"
+#include "client/growth_ledger.h"
 #include "client/namespace/namespace_client.h"
 #include "client/space_checker.h"
 #include "client/write_budget.h"
@@ -46,6 +47,7 @@ struct ClientContext {
                             options.read_ahead_bytes / 2}};
   SpaceChecker space_checker{*connection};
   WriteBudget write_budget{options.write_buffer_bytes};
+  GrowthLedger growth_ledger;
   Semaphore put_budget{options.write_buffer_bytes};
   // Bounds the bytes that gets have in flight, so that the first results of a batch arrive early.
   Semaphore get_budget{128 * kMiB};

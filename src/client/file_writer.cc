@@ -31,7 +31,8 @@ Task<Result<ChangeContentsReply>> send_attribute_change(ShardCaller& caller, Set
 }
 
 bool is_from_mapping(WriteSource source) {
-  return source == WriteSource::kMapping || source == WriteSource::kLeasedMapping;
+  return source == WriteSource::kMapping || source == WriteSource::kLeasedMapping ||
+         source == WriteSource::kTruncatedMapping;
 }
 
 // `inode_id` is read when the operation runs.
@@ -104,6 +105,26 @@ Task<Status> FileWriter::write(const Caller& caller, uint64_t offset, ByteChain 
     position += length;
   }
   co_return {};
+}
+
+void FileWriter::write_truncated_stores(const Caller& caller, uint64_t offset, const ByteChain& data,
+                                        const RangeList& ranges) {
+  run_before_incomplete_append([&] {
+    seal_buffers();
+    if (!is_size_check_queued_ || !queue_.back()->needs_size_check) {
+      is_size_check_queued_ = true;
+      enqueue_operation(std::bind_front(&FileWriter::run_size_check, this));
+    }
+    for (ByteRange range : ranges) {
+      while (!range.empty()) {
+        const uint64_t length = std::min(range.size(), kChunkSize - range.begin % kChunkSize);
+        buffer_write(caller, range.begin, data.slice(range.begin - offset, length),
+                     WriteSource::kTruncatedMapping);
+        range.begin += length;
+      }
+    }
+    seal_buffers();
+  });
 }
 
 void FileWriter::buffer_write(const Caller& caller, uint64_t offset, const ByteChain& data,
@@ -193,6 +214,7 @@ void FileWriter::add_to_buffer(const Caller& caller, Change& change, uint64_t of
   if (std::ranges::count(change.caller_ids, caller_id) == 0) change.caller_ids.push_back(caller_id);
   for (const uint32_t user_id : caller.user_ids) record_writer(user_id);
   if (is_from_mapping(source)) {
+    change.needs_size_check = source == WriteSource::kTruncatedMapping;
     change.write_back_caller_id = caller.id;
     change.store_generation = std::max(attributes_.data_generation, read_generation_);
     for (const uint32_t user_id : mapping_user_ids_) record_writer(user_id);
@@ -238,7 +260,7 @@ void FileWriter::seal_buffer(Change& change) {
   // reports.
   change.write_time = last_write_time_ - Duration(open_chunks_.size());
   if (open_chunks_.empty()) write_back_deadline_ = TimePoint::max();
-  start_storing(change);
+  if (!change.needs_size_check) start_storing(change);
   wake_committer();
 }
 
@@ -345,7 +367,8 @@ void FileWriter::end_truncation(const Credentials& credentials) {
   if (--truncating_handle_count_ > 0) return;
   run_before_incomplete_append([&] {
     seal_buffers();
-    if (!queue_.empty() && !queue_.back()->operation && queue_.back()->sequence > sent_sequence_) {
+    if (!queue_.empty() && !queue_.back()->operation && !queue_.back()->needs_size_check &&
+        queue_.back()->sequence > sent_sequence_) {
       queue_.back()->is_closing = true;
       return;
     }
@@ -393,7 +416,9 @@ Task<Status> FileWriter::sync(const Caller& caller, bool is_reported, SyncCall c
 
 uint64_t FileWriter::get_buffered_end_offset() const {
   const auto get_end_offset = [](const Change& change) {
-    return change.chunk_index ? change.base_offset + change.buffer.get_end_offset() : 0;
+    return change.chunk_index && !change.needs_size_check
+               ? change.base_offset + change.buffer.get_end_offset()
+               : 0;
   };
   uint64_t end_offset = open_chunks_.empty() ? 0 : get_end_offset(*open_chunks_.rbegin()->second);
   for (const auto& change : queue_) end_offset = std::max(end_offset, get_end_offset(*change));
@@ -404,6 +429,7 @@ uint64_t FileWriter::get_buffered_end_offset() const {
 uint64_t FileWriter::get_projected_size() const {
   uint64_t size = attributes_.size;
   const auto apply_change = [&size](const Change& change) {
+    if (change.needs_size_check) return;
     const uint64_t end_offset = change.buffer.get_end_offset();
     size = change.chunk_index ? std::max(size, change.base_offset + end_offset) : size + end_offset;
   };

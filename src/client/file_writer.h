@@ -95,6 +95,10 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Task<> wait_for_buffer_space(uint32_t user_id);
   Task<Status> write(const Caller& caller, uint64_t offset, ByteChain data, WriteSource source);
   Task<Status> append(const Caller& caller, ByteChain data, WriteSource source, bool is_continued);
+  void write_truncated_stores(const Caller& caller, uint64_t offset, const ByteChain& data,
+                              const RangeList& ranges);
+  // Call it after a write under a quota. The GrowthLedger then has the buffered growth until that is saved.
+  void record_growth() { growth_.set_byte_count(get_projected_size() - attributes_.size); }
   void record_dirty_pages(ByteRange range);
   bool is_append_incomplete() const { return open_append_ && get_time() < incomplete_append_.deadline; }
   Task<Result<Attributes>> set_attributes(Credentials credentials, AttributeChange change);
@@ -206,6 +210,9 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void wake_committer();
   Task<> run_committer(std::shared_ptr<FileWriter> self);
   Task<> run_first_operation();
+  // The operation that precedes the changes with `needs_size_check`. It removes their bytes beyond the file's
+  // size.
+  Task<Result<ChangeContentsReply>> run_size_check();
   void start_storing(Change& change);
   Task<> store_blobs(Change& change);
   Task<size_t> wait_for_batch();
@@ -273,12 +280,15 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   size_t open_extent_count_ = 0;  // Of `open_chunks_`, unless that is empty.
   TimePoint write_back_deadline_ = TimePoint::max();
   std::deque<std::unique_ptr<Change>> queue_;
+  GrowthLedger::Account growth_{context_.growth_ledger, this};
 
   // Changes are numbered from 1 as they enter the queue. Each of these is the number of the last one that:
   uint64_t queued_sequence_ = 0;   // entered the queue;
   uint64_t sent_sequence_ = 0;     // was sent to the shard;
   uint64_t barrier_sequence_ = 0;  // is not a write at a known offset;
   uint64_t flushed_sequence_ = 0;  // a flush() waits for.
+
+  bool is_size_check_queued_ = false;  // The last run_size_check() has not started.
 
   const Generation initial_generation_ = attributes_.data_generation;
   Generation written_generation_ = 0;       // Of this writer's last commit.

@@ -43,6 +43,7 @@ struct FileWriter::Change {
   WallTime write_time;                // For the commit.
   bool is_grouped_with_next = false;  // The same sync sealed the next change, so one commit takes both.
   bool is_closing = false;
+  bool needs_size_check = false;   // Until run_size_check(), it has no blobs and does not extend the file.
   uint64_t lease_incarnation = 0;  // For CommitWriteRequest.
   int attempt_count = 0;
 

@@ -68,6 +68,7 @@ Task<> FileWriter::run_committer([[maybe_unused]] std::shared_ptr<FileWriter> se
       co_await discard_buffers(status.error());
       if (context_.discard_handler) context_.discard_handler(inode_id_);
     }
+    if (growth_.get_byte_count() > 0) record_growth();
     changes_finished_.notify_all();
   }
   is_committer_running_ = false;
@@ -90,6 +91,25 @@ Task<> FileWriter::run_first_operation() {
     change.operation_result->set_value(reply.error());
   }
   queue_.pop_front();
+}
+
+// The request follows the stores, so its size includes each extension that preceded one of them.
+Task<Result<ChangeContentsReply>> FileWriter::run_size_check() {
+  is_size_check_queued_ = false;
+  const Result<InodeReply> reply =
+      co_await context_.caller.call_read(get_shard_id(inode_id_), GetInodeRequest{.inode_id = inode_id_});
+  const uint64_t size = reply ? reply->attributes.size : UINT64_MAX;
+  std::vector<Change*> kept_changes;
+  for (size_t index = 1; index < queue_.size() && queue_[index]->needs_size_check; ++index) {
+    Change& change = *queue_[index];
+    change.needs_size_check = change.is_grouped_with_next = false;
+    change.buffer.erase_range({size - std::min(size, change.base_offset), UINT64_MAX});
+    if (change.buffer.get_byte_count() > 0) kept_changes.push_back(&change);
+  }
+  std::erase_if(
+      queue_, [](const auto& change) { return !change->operation && change->buffer.get_byte_count() == 0; });
+  for (Change* change : kept_changes) start_storing(*change);
+  co_return ChangeContentsReply{.attributes = attributes_};
 }
 
 void FileWriter::start_storing(Change& change) {

@@ -213,6 +213,7 @@ Task<Status> OpenFile::write(uint64_t offset, ByteChain data, WriteSource source
   RIDGE_CO_TRY(check_file_range(offset, data.size()));
   co_await handle_->context.connection->get_rate_limiter().admit_own_call(1, data.size());
   const Status status = co_await handle_->writer->write(handle_->caller, offset, std::move(data), source);
+  if (handle_->quota_estimate.has_quota()) handle_->writer->record_growth();
   if (!status) co_return co_await handle_->describe_error(status.error());
   co_return {};
 }
@@ -223,7 +224,16 @@ Task<Status> OpenFile::append(ByteChain data, WriteSource source, bool is_contin
   co_await handle_->context.connection->get_rate_limiter().admit_own_call(1, data.size());
   const Status status =
       co_await handle_->writer->append(handle_->caller, std::move(data), source, is_continued);
+  if (handle_->quota_estimate.has_quota()) handle_->writer->record_growth();
   if (!status) co_return co_await handle_->describe_error(status.error());
+  co_return {};
+}
+
+Task<Status> OpenFile::write_truncated_stores(uint64_t offset, ByteChain data, RangeList ranges) {
+  RIDGE_CO_TRY(handle_->require_access(kWriteAccess));
+  RIDGE_CO_TRY(check_file_range(offset, data.size()));
+  co_await handle_->writer->wait_for_buffer_space(handle_->caller.credentials.user_id);
+  handle_->writer->write_truncated_stores(handle_->caller, offset, data, ranges);
   co_return {};
 }
 
@@ -274,20 +284,33 @@ Task<Status> OpenFile::check_space(ByteRange range) {
                                                                 range.size() - allocated_bytes);
 }
 
-bool OpenFile::may_lack_room(ByteRange range) const {
+bool OpenFile::may_lack_room(ByteRange range, bool needs_exact_quota) const {
   const uint64_t size = get_cached_attributes().size;
   const QuotaEstimate& estimate = handle_->quota_estimate;
-  if (range.end > size &&
-      (estimate.is_expired() || !estimate.has_room(range.end, range.end - std::max(size, range.begin))))
-    return true;
+  if (range.end > size) {
+    if (estimate.is_expired() || !estimate.has_room(range.end - size)) return true;
+    if (needs_exact_quota &&
+        (estimate.has_quota() || size == handle_->writer->get_committed_attributes().size))
+      return true;
+  }
   return !has_storage_space(*handle_->context.connection->get_map(), *handle_->writer->get_layout(),
                             range.size(), handle_->context.write_budget.get_used_bytes());
 }
 
-Task<bool> OpenFile::prepare_immediate_save(ByteRange range) {
-  if (range.end > get_cached_attributes().size) co_await handle_->quota_estimate.refresh(get_inode_id());
-  if (!may_lack_room(range)) co_return false;
-  if (!is_append_incomplete()) co_await flush();
+Task<bool> OpenFile::prepare_immediate_save(ByteRange range, bool needs_exact_quota) {
+  QuotaEstimate& estimate = handle_->quota_estimate;
+  const uint64_t growth_bytes = range.end - std::min(range.end, get_cached_attributes().size);
+  if (growth_bytes > 0 && (!estimate.has_quota() || may_lack_room(range)))
+    co_await estimate.refresh(get_inode_id());
+  const bool is_charged = growth_bytes > 0 && estimate.has_quota();
+  if (!(is_charged && needs_exact_quota) && !may_lack_room(range)) co_return false;
+  GrowthLedger& ledger = handle_->context.growth_ledger;
+  // Other files must not buffer growth for this room meanwhile.
+  GrowthLedger::Account growth(ledger);
+  if (is_charged) growth.set_byte_count(growth_bytes);
+  if (is_append_incomplete()) co_return true;
+  if (!estimate.has_room(0) && is_charged) co_await ledger.flush_files();
+  co_await flush();
   co_return true;
 }
 

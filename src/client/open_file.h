@@ -15,7 +15,8 @@ enum class WriteSource : uint8_t {
   kCall,        // The application gets the result.
   kLeasedCall,  // The same under the range lease of OpenFile::set_lease_incarnation().
   kMapping,     // The kernel writes back a mapped page, so an earlier failed save does not refuse the bytes.
-  kLeasedMapping,  // The same under that lease.
+  kLeasedMapping,     // The same under that lease.
+  kTruncatedMapping,  // Only for OpenFile::write_truncated_stores().
 };
 
 inline constexpr Duration kAppendPartTimeout = 2s;
@@ -88,6 +89,9 @@ class OpenFile {
   // Waits only while the client's write buffer is full. Slices of 16 KiB or more are kept until they are
   // committed, so they should not pin a much larger allocation. Smaller ones are copied before it returns.
   Task<Status> write(uint64_t offset, ByteChain data, WriteSource source = WriteSource::kCall);
+  // Writes `ranges` of the mapped pages `data`, which start at `offset`, without extending the file. It omits
+  // the bytes beyond the size that the shard has after the earlier changes, and does not wait for that.
+  Task<Status> write_truncated_stores(uint64_t offset, ByteChain data, RangeList ranges);
   // A write-back has omitted the bytes of `range` that equal the saved ones. They may have been stored too,
   // so the next sync of a handle with O_RDWR fails if they are lost.
   void record_dirty_pages(ByteRange range);
@@ -111,11 +115,13 @@ class OpenFile {
   // cluster now. It reserves nothing.
   Task<Status> check_space(ByteRange range);
   // Call it before a write of `range`. True unless recent knowledge shows that its quotas and its pool have
-  // room for it, beside the client's unsaved writes. It sends nothing.
-  bool may_lack_room(ByteRange range) const;
+  // room for it, beside the client's unsaved writes. It sends nothing. Another client can take that room, so
+  // a write with `needs_exact_quota` relies on none, and asks for a new quota before it begins a growth.
+  bool may_lack_room(ByteRange range, bool needs_exact_quota = false) const;
   // Call it if may_lack_room() is true. It asks the shard, and returns true if the write must be saved before
-  // it succeeds. The earlier writes are then saved, so that its failure does not discard them.
-  Task<bool> prepare_immediate_save(ByteRange range);
+  // it succeeds. The earlier writes are then saved, so that its failure does not discard them, and so is the
+  // growth of other files whose room it may take.
+  Task<bool> prepare_immediate_save(ByteRange range, bool needs_exact_quota = false);
 
   // fsync(2), for the writes of all handles of the inode. With SyncMode::kImmediate it also waits for the
   // mirrors and parity. It sends nothing if nothing was written.

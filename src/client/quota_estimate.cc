@@ -14,20 +14,16 @@ constexpr Duration kRefreshTimeout = 2s;
 }  // namespace
 
 QuotaEstimate::QuotaEstimate(ClientContext& context, const InodeReply& reply) : context_(context) {
-  record_reply(reply, context_.write_budget.get_released_bytes());
+  record_reply(reply, context_.growth_ledger.get_released_bytes());
 }
 
-bool QuotaEstimate::has_room(uint64_t size, uint64_t new_byte_count) const {
-  if (!room_bytes_) return true;
-  const WriteBudget& budget = context_.write_budget;
-  const uint64_t written_bytes = budget.get_used_bytes() + budget.get_released_bytes() - released_bytes_;
-  // Holes count for a quota, but take no buffer.
-  const uint64_t growth_bytes = std::max(size - std::min(size, file_size_), new_byte_count);
-  return written_bytes + growth_bytes <= *room_bytes_;
+bool QuotaEstimate::has_room(uint64_t growth_bytes) const {
+  return !room_bytes_ ||
+         context_.growth_ledger.get_added_bytes() - released_bytes_ + growth_bytes <= *room_bytes_;
 }
 
 Task<> QuotaEstimate::refresh(InodeId inode_id) {
-  const uint64_t released_bytes = context_.write_budget.get_released_bytes();
+  const absl::uint128 released_bytes = context_.growth_ledger.get_released_bytes();
   // The open has checked the permissions, which may have changed since.
   GetInodeRequest request{{{.is_prechecked = true}}, inode_id};
   if (is_feature_enabled(Feature::kFormatVersion6, context_.connection->get_map()->format_version))
@@ -41,9 +37,8 @@ Task<> QuotaEstimate::refresh(InodeId inode_id) {
   renew_expiry_time();
 }
 
-void QuotaEstimate::record_reply(const InodeReply& reply, uint64_t released_bytes) {
+void QuotaEstimate::record_reply(const InodeReply& reply, absl::uint128 released_bytes) {
   room_bytes_ = reply.is_at_quota ? 0 : reply.quota_room_bytes;
-  file_size_ = reply.attributes.size;
   released_bytes_ = released_bytes;
   renew_expiry_time();
 }

@@ -16,7 +16,6 @@ WriteBudget::Account::~Account() {
   mark_flushing();
   if (memory_bytes_ > 0) --buffer_count;
   budget_.used_bytes_ -= memory_bytes_;
-  budget_.released_bytes_ += memory_bytes_;
   user_->used_bytes -= memory_bytes_;
   budget_.space_released_.notify_all();
 }

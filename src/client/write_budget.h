@@ -53,8 +53,6 @@ class WriteBudget {
   // Flushes the least recently written buffers.
   void flush_excess();
   uint64_t get_used_bytes() const { return used_bytes_; }
-  // Returns the memory of all buffers that were committed or discarded.
-  uint64_t get_released_bytes() const { return released_bytes_; }
 
  private:
   struct User {
@@ -70,7 +68,6 @@ class WriteBudget {
 
   uint64_t capacity_bytes_;
   uint64_t used_bytes_ = 0;
-  uint64_t released_bytes_ = 0;
   uint64_t idle_bytes_ = 0;
   boost::intrusive::list<Account, boost::intrusive::constant_time_size<false>> idle_accounts_;
   std::map<uint32_t, std::shared_ptr<User>> users_;

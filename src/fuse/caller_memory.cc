@@ -342,13 +342,16 @@ Task<bool> ProcInspector::is_asynchronous_write(DirectTransfer transfer) {
 }
 
 Task<std::optional<size_t>> ProcInspector::count_descriptors(DirectTransfer transfer) {
-  const std::optional<std::vector<InodeId>> inode_ids = co_await list_open_files(transfer.thread_id);
+  const std::optional<std::vector<InodeId>> inode_ids = co_await inspect_until_execve(
+      transfer.thread_id, read_open_files(transfer.thread_id, /*is_writable_only=*/true),
+      std::optional<std::vector<InodeId>>());
   if (!inode_ids) co_return std::nullopt;
   co_return std::ranges::count(*inode_ids, transfer.inode_id);
 }
 
 Task<std::optional<std::vector<InodeId>>> ProcInspector::list_open_files(pid_t thread_id) {
-  return inspect_until_execve(thread_id, read_open_files(thread_id), std::optional<std::vector<InodeId>>());
+  return inspect_until_execve(thread_id, read_open_files(thread_id, /*is_writable_only=*/false),
+                              std::optional<std::vector<InodeId>>());
 }
 
 Task<Status> ProcInspector::fill_mapped_buffer(DirectTransfer transfer, ByteChain data,

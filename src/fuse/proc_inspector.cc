@@ -33,8 +33,16 @@ std::vector<std::string> read_job_variable(pid_t thread_id) {
   return {};
 }
 
+// A link in /proc/TID/fd has the access mode of its descriptor as its permissions, and none for O_PATH.
+bool is_descriptor_writable(const std::filesystem::path& link_path) {
+  struct statx status{};
+  return ::statx(AT_FDCWD, link_path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_MODE, &status) == 0 &&
+         (status.stx_mode & S_IWUSR) != 0;
+}
+
 // Returns the inodes of `device_id` that the thread has open, or nullopt if it has ended or is hidden.
-std::optional<std::vector<InodeId>> read_descriptor_links(pid_t thread_id, dev_t device_id) {
+std::optional<std::vector<InodeId>> read_descriptor_links(pid_t thread_id, dev_t device_id,
+                                                          bool is_writable_only) {
   std::vector<InodeId> inode_ids;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
@@ -42,7 +50,8 @@ std::optional<std::vector<InodeId>> read_descriptor_links(pid_t thread_id, dev_t
     struct statx status{};
     // With this flag the kernel sends no request.
     if (::statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0) {
-      if (makedev(status.stx_dev_major, status.stx_dev_minor) == device_id)
+      if (makedev(status.stx_dev_major, status.stx_dev_minor) == device_id &&
+          (!is_writable_only || is_descriptor_writable(entry->path())))
         inode_ids.emplace_back(InodeId{status.stx_ino});
     } else if (errno == EACCES && ::readlink(entry->path().c_str(), std::array<char, 1>().data(), 1) < 0 &&
                errno == EACCES) {
@@ -110,15 +119,17 @@ bool ProcInspector::has_descriptor_table(pid_t thread_id) {
   return false;
 }
 
-Task<std::optional<std::vector<InodeId>>> ProcInspector::read_open_files(pid_t thread_id) {
+Task<std::optional<std::vector<InodeId>>> ProcInspector::read_open_files(pid_t thread_id,
+                                                                         bool is_writable_only) {
   // The mount's own threads act for no lock holder.
   if (::access(fmt::format("/proc/self/task/{}", thread_id).c_str(), F_OK) == 0)
     co_return std::vector<InodeId>();
   const auto inode_ids = std::make_shared<std::optional<std::vector<InodeId>>>();
-  co_await transfer_call_reader_.run_read(thread_id, [inode_ids, thread_id, device_id = device_id_] {
-    *inode_ids = read_descriptor_links(thread_id, device_id);
-    return CallerReader::Strings();
-  });
+  co_await transfer_call_reader_.run_read(
+      thread_id, [inode_ids, thread_id, device_id = device_id_, is_writable_only] {
+        *inode_ids = read_descriptor_links(thread_id, device_id, is_writable_only);
+        return CallerReader::Strings();
+      });
   if (!*inode_ids && has_thread_ended(thread_id)) co_return std::vector<InodeId>();
   co_return std::move(*inode_ids);
 }

@@ -68,7 +68,7 @@ class ProcInspector final : public CallerInspector {
  private:
   // These wait for a lock that an execve(2) of the thread holds. It may be waiting for the transfer.
   Task<SystemCall> read_transfer_call(pid_t thread_id);
-  Task<std::optional<std::vector<InodeId>>> read_open_files(pid_t thread_id);
+  Task<std::optional<std::vector<InodeId>>> read_open_files(pid_t thread_id, bool is_writable_only);
   Task<WriteCall> read_write_call(DirectTransfer transfer, Bytes data, bool is_at_possible_size);
   Task<bool> has_left_write_call(DirectTransfer transfer);
   Task<Status> store_into_mappings(DirectTransfer transfer, ByteChain data, std::vector<InodeId> inode_ids);

@@ -18,8 +18,8 @@
 #include <span>
 #include <sstream>
 
+#include "fuse/isolated_thread.h"
 #include "fuse/proc_inspector.h"
-#include "runtime/real/unique_descriptor.h"
 #include "runtime/synchronization.h"
 #include "runtime/task_group.h"
 
@@ -37,6 +37,7 @@ constexpr int kIdlePollCount = 2;
 constexpr int kImmediatePollCount = 8;
 constexpr int kCpuTimePollCount = 16;
 constexpr int kMaxPollCount = 20'000;
+constexpr size_t kMaxSystemCallLineSize = 255;
 // Well below the default limit of 1,024 descriptors. Each holds a page of kernel memory.
 constexpr size_t kMaxCachedDescriptorCount = 256;
 constexpr std::array<int64_t, 3> kCallsWithUnknownFlags = {kNoSystemCall, SYS_openat2, SYS_io_uring_enter};
@@ -78,19 +79,35 @@ std::optional<uint64_t> find_cpu_time_if_runnable(pid_t thread_id) {
   return has_thread_state(thread_id, 'R') ? find_cpu_time(thread_id) : std::nullopt;
 }
 
+// An open /proc/TID/syscall. It makes no call that ThreadSanitizer intercepts, so an isolated thread can use
+// it.
+class SystemCallFile {
+ public:
+  explicit SystemCallFile(pid_t thread_id)
+      : descriptor_(open_isolated_descriptor(fmt::format("/proc/{}/syscall", thread_id), O_RDONLY)) {}
+  SystemCallFile(const SystemCallFile&) = delete;
+  ~SystemCallFile() {
+    if (descriptor_) close_isolated_descriptor(*descriptor_);
+  }
+
+  bool read_text(std::span<char> text) const {
+    return descriptor_ && ::syscall(SYS_pread64, *descriptor_, text.data(), text.size(), off_t{0}) > 0;
+  }
+
+ private:
+  const Result<int> descriptor_;
+};
+
 // The kernel checks the privilege at each read. A descriptor refers to its thread, not to the id, so a read
 // fails once the thread has ended.
 bool read_system_call_file(pid_t thread_id, std::span<char> text) {
-  thread_local absl::flat_hash_map<pid_t, UniqueDescriptor> files;
-  const auto read_file = [text](const UniqueDescriptor& file) {
-    return ::pread(file.get(), text.data(), text.size(), 0) > 0;
-  };
+  thread_local absl::flat_hash_map<pid_t, std::unique_ptr<SystemCallFile>> files;
   if (const auto entry = files.find(thread_id); entry != files.end()) {
-    if (read_file(entry->second)) return true;
+    if (entry->second->read_text(text)) return true;
     files.erase(entry);
   }
-  UniqueDescriptor file(::open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.is_valid() || !read_file(file)) return false;
+  auto file = std::make_unique<SystemCallFile>(thread_id);
+  if (!file->read_text(text)) return false;
   if (files.size() >= kMaxCachedDescriptorCount) files.clear();
   files.emplace(thread_id, std::move(file));
   return true;
@@ -98,8 +115,8 @@ bool read_system_call_file(pid_t thread_id, std::span<char> text) {
 
 // The same for a thread of a CallerReader. Returns no string on failure.
 CallerReader::Strings read_system_call_line(pid_t thread_id) {
-  std::string line;
-  if (!std::getline(std::ifstream(fmt::format("/proc/{}/syscall", thread_id)), line)) return {};
+  std::string line(kMaxSystemCallLineSize, '\0');
+  if (!read_system_call_file(thread_id, line)) return {};
   return {std::move(line)};
 }
 
@@ -108,7 +125,7 @@ Task<SystemCall> poll_system_call(pid_t thread_id, CallerReader* reader, Duratio
   SystemCall call;
   std::optional<uint64_t> start_cpu_time_ns;
   for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
-    std::array<char, 256> text{};
+    std::array<char, kMaxSystemCallLineSize + 1> text{};
     if (reader != nullptr) {
       const CallerReader::Strings lines =
           co_await reader->run_read(thread_id, std::bind_front(read_system_call_line, thread_id));

@@ -9,7 +9,6 @@
 #include "base/format_version.h"
 #include "base/simulation_hooks.h"
 #include "meta/records.h"
-#include "node/disk_sequence.h"
 #include "root/records.h"
 
 namespace ridge {
@@ -71,13 +70,14 @@ Task<> ProgressReporter::run_calls() {
     const uint64_t latest_map_epoch = connection_ ? connection_->get_map()->epoch : 0;
     const bool has_new_map = std::exchange(map_epoch, latest_map_epoch) != latest_map_epoch;
     const bool is_waiting = needs_answers_ && !confirmed_.is_set();
+    const bool has_interval_elapsed = get_time() >= report_time;
     const bool is_due =
-        get_time() >= report_time || has_new_map || progress.configuration_epoch != configuration_epoch;
+        has_interval_elapsed || has_new_map || progress.configuration_epoch != configuration_epoch;
     // A group that still has the voters of its format never had a sole voter.
     if (is_due && progress != GroupProgress{shard_id_}) {
       configuration_epoch = progress.configuration_epoch;
-      report_time = get_time() + (is_waiting ? Duration{} : kReportInterval);
-      co_await call_targets(progress);
+      if (has_interval_elapsed) report_time = get_time() + (is_waiting ? Duration{} : kReportInterval);
+      co_await call_targets(progress, has_interval_elapsed);
       evaluate_answers();
     }
     // Only a sole voter's reports are urgent: after a change of the voters, and to a target that has started.
@@ -97,12 +97,10 @@ bool ProgressReporter::may_report() const {
   return has_format_version_6() && (!needs_answers_ || confirmed_.is_set()) && !is_disk_old();
 }
 
-Task<> ProgressReporter::call_targets(GroupProgress progress) {
+Task<> ProgressReporter::call_targets(GroupProgress progress, bool should_update_index) {
   // It keeps the elements of list_targets() alive.
   const std::shared_ptr<const ClusterMap> map = connection_ ? connection_->get_map() : nullptr;
   const bool can_report = may_report();
-  const std::vector<WitnessAddress> witnesses =
-      can_report && progress.index != 0 ? select_witnesses(*map) : std::vector<WitnessAddress>();
   for (const TargetInfo* target : list_targets()) {
     co_await calls_.join(kMaxCallCount - 1);
     TargetCalls& calls = targets_[target->id];
@@ -113,10 +111,9 @@ Task<> ProgressReporter::call_targets(GroupProgress progress) {
       calls_.spawn(call_target(target->id, target->address, std::nullopt));
       continue;
     }
-    // Every target gets each change of the voters, and only the witnesses get each index.
+    // Any target may be the one that answers after a restart, so each gets the index.
     std::optional<GroupProgress> known_progress = calls.recorded_progress;
-    if (known_progress && std::ranges::count(witnesses, target->id, &WitnessAddress::target_id) == 0)
-      known_progress->index = progress.index;
+    if (known_progress && !should_update_index) known_progress->index = progress.index;
     if (can_report && target->state == TargetState::kUp && known_progress != progress)
       calls_.spawn(call_target(target->id, target->address, progress));
   }
@@ -138,7 +135,8 @@ Task<> ProgressReporter::call_target(TargetId target_id, Address address,
   if (progress) co_return;
   if (reply) {
     const auto group = std::ranges::find(reply->groups, shard_id_, &GroupProgress::shard_id);
-    if (group != reply->groups.end() && group->get_rank() > witnessed_progress_.get_rank())
+    calls.has_group_record = group != reply->groups.end();
+    if (calls.has_group_record && group->get_rank() > witnessed_progress_.get_rank())
       witnessed_progress_ = *group;
     has_current_answer_ |= std::ranges::count(reply->current_shard_ids, shard_id_) > 0;
   }
@@ -150,9 +148,12 @@ bool ProgressReporter::are_answers_sufficient() const {
   absl::btree_set<ServerId> server_ids;
   absl::btree_set<ServerId> answering_server_ids;
   for (const TargetInfo* target : list_targets()) {
-    server_ids.insert(target->server_id);
     const auto calls = targets_.find(target->id);
-    if (calls != targets_.end() && calls->second.has_answered) answering_server_ids.insert(target->server_id);
+    const bool has_answered = calls != targets_.end() && calls->second.has_answered;
+    // A target without a record of the group is no evidence, and has nothing to wait for.
+    if (has_answered && !calls->second.has_group_record && has_format_version_6()) continue;
+    server_ids.insert(target->server_id);
+    if (has_answered) answering_server_ids.insert(target->server_id);
   }
   // Before format version 6, no answer is current.
   return has_current_answer_ || server_ids.empty() || 2 * answering_server_ids.size() > server_ids.size() ||

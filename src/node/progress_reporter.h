@@ -29,6 +29,7 @@ class ProgressReporter {
     bool is_calling = false;
     bool was_asked = false;
     bool has_answered = false;
+    bool has_group_record = false;  // In its answer. An empty disk has none.
     std::optional<GroupProgress> recorded_progress;
     uint64_t reconcile_sequence = 0;  // At the last call. It rises when the target restarts.
   };
@@ -37,7 +38,8 @@ class ProgressReporter {
   // Omits the targets that are declared lost.
   std::vector<const TargetInfo*> list_targets() const;
   Task<> run_calls();
-  Task<> call_targets(GroupProgress progress);
+  // Without `should_update_index`, it omits the targets that lack only the latest index.
+  Task<> call_targets(GroupProgress progress, bool should_update_index);
   Task<> call_target(TargetId target_id, Address address, std::optional<GroupProgress> progress);
   bool has_format_version_6() const;
   bool may_report() const;

@@ -59,8 +59,9 @@ void Witness::record_progress(const GroupProgress& progress, bool should_replace
   GroupProgress& stored = find_or_insert(contents_.groups, {progress.shard_id}, &GroupProgress::shard_id);
   should_replace &= progress.incarnation != stored.incarnation;
   if (!should_replace && progress.get_rank() <= stored.get_rank()) return;
-  // A change of the voters does not wait for the next periodic write.
-  if (progress.configuration_epoch != stored.configuration_epoch)
+  // A change of the voters, or the first record of a sole voter, does not wait for the next periodic write.
+  if (progress.configuration_epoch != stored.configuration_epoch ||
+      progress.sole_voter_id != stored.sole_voter_id)
     file_.request_write();
   else
     has_changes_ = true;

@@ -267,6 +267,7 @@ Task<Result<Attributes>> change_attributes(Request& request, InodeId inode_id,
                     co_await truncate_opened_file(request, inode_id));
     if (truncated) co_return *truncated;
   }
+  if (change.size) request.get_context().page_cache.drop_truncated_pages(inode_id, *change.size);
   Result<Attributes> attributes =
       co_await request.get_client().set_attributes(request.get_credentials(), inode_id, change);
   if (!attributes.has_error_code(ErrorCode::kStaleHandle)) co_return attributes;

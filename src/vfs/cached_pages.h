@@ -39,6 +39,8 @@ struct CachedPages {
   bool record_replied_size(uint64_t size);
 
   uint32_t handle_count = 0;
+  uint32_t writable_handle_count = 0;  // Of those with O_WRONLY or O_RDWR.
+
   bool has_pages = false;            // That no drop has started on.
   bool has_writable_handle = false;  // It had one with O_RDWR, so its pages may be dirty.
   bool has_writable_reader = false;  // Pages were read through such a handle, so they probably are.
@@ -46,7 +48,8 @@ struct CachedPages {
   bool has_started_page_read = false;
   Generation page_generation = 0;  // No page lacks another client's save up to this one.
   uint64_t unconfirmed_size = 0;   // Set by a write that extended the last page, if the kernel may lack it.
-  RangeList recently_read_ranges;  // Since the last run_write() of their bytes.
+  uint64_t min_truncated_size = UINT64_MAX;  // Of all calls of drop_truncated_pages().
+  RangeList recently_read_ranges;            // Since the last run_write() of their bytes.
   RangeList possible_sizes;  // Includes each offset that the kernel can have chosen for the next append.
   uint64_t write_end = 0;    // Of the last write request. The kernel raises a smaller size to it.
   bool is_write_end_inferred = false;  // Only that request has added it to `possible_sizes`.

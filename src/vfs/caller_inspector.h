@@ -144,7 +144,7 @@ class CallerInspector {
                                              bool is_at_possible_size) = 0;
   // True if the thread is known not to wait for the write in a system call on a descriptor of its file.
   virtual Task<bool> is_asynchronous_write(DirectTransfer transfer) = 0;
-  // Returns the number of the thread's descriptors of its file. The thread may have left the call.
+  // Returns the number of the thread's writable descriptors of its file. The thread may have left the call.
   virtual Task<std::optional<size_t>> count_descriptors(DirectTransfer transfer) = 0;
   // Stores `data` into those parts of the read's buffer that are in a shared mapping of one of `inode_ids`.
   //

@@ -121,7 +121,7 @@ Task<> report_write_error(Request& request, FileHandle& handle, DirectTransfer t
   }
 }
 
-// Decides FileHandle::flush_outlook. A descriptor of the file may belong to any of its handles.
+// Decides FileHandle::flush_outlook. A descriptor of the file may belong to any of its writable handles.
 Task<> check_for_descriptor(MountContext& context, FileHandle& handle, DirectTransfer transfer) {
   // A FLUSH during the inspection makes the next write repeat it.
   const bool is_opened_by_io_uring =
@@ -131,7 +131,7 @@ Task<> check_for_descriptor(MountContext& context, FileHandle& handle, DirectTra
        context.inspector.read_thread_kind(transfer.thread_id) == ThreadKind::kWithoutMemory))
     co_return;
   const std::optional<size_t> descriptor_count = co_await context.inspector.count_descriptors(transfer);
-  if (descriptor_count.value_or(0) < context.page_cache.count_handles(transfer.inode_id))
+  if (descriptor_count.value_or(0) < context.page_cache.count_writable_handles(transfer.inode_id))
     handle.flush_outlook = FlushOutlook::kNotExpected;
 }
 
@@ -140,7 +140,11 @@ Task<Status> handle_write_back(Request& request, uint64_t handle_id, uint64_t of
   const auto handle = get_handle(request, handle_id);
   const size_t size = data.size();
   request.count_written_bytes(size);
-  RIDGE_CO_TRY(co_await request.get_context().page_cache.write_pages(handle->file, offset, std::move(data)));
+  MountContext& context = request.get_context();
+  const bool follows_abandoned_change =
+      context.abandoned_file_changes.has_request(to_integer(handle->file.get_inode_id()));
+  RIDGE_CO_TRY(co_await context.page_cache.write_pages(handle->file, offset, std::move(data),
+                                                       follows_abandoned_change));
   request.reply(&KernelChannel::send_written_size, size);
   co_return {};
 }
@@ -182,8 +186,9 @@ std::optional<SyncKind> choose_save(const FileHandle& handle, bool is_synchronou
   return std::nullopt;
 }
 
-Task<Status> prepare_immediate_save(OpenFile& file, ByteRange range, bool& may_lack_room) {
-  may_lack_room = co_await file.prepare_immediate_save(range);
+Task<Status> prepare_immediate_save(OpenFile& file, ByteRange range, bool needs_exact_quota,
+                                    bool& may_lack_room) {
+  may_lack_room = co_await file.prepare_immediate_save(range, needs_exact_quota);
   co_return {};
 }
 
@@ -216,10 +221,12 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, FileInfo info, Wr
     const uint64_t size = handle.file.get_cached_attributes().size;
     return is_append(kind) ? ByteRange{size, size + range.size()} : range;
   };
-  bool may_lack_room = handle.file.may_lack_room(get_changed_range());
+  // The save would otherwise fail in an unlock, whose result SQLite ignores. Its locks are on other files.
+  const bool needs_exact_quota = !is_synchronous && context.locks.has_posix_owner(info.lock_owner_id);
+  bool may_lack_room = handle.file.may_lack_room(get_changed_range(), needs_exact_quota);
   if (may_lack_room)
     RIDGE_CO_TRY(co_await request.run_until_abandoned(
-        prepare_immediate_save(handle.file, get_changed_range(), may_lack_room)));
+        prepare_immediate_save(handle.file, get_changed_range(), needs_exact_quota, may_lack_room)));
   auto change = request.run_until_abandoned(buffer_bytes(request, handle, kind, offset, data));
   const uint64_t old_size = handle.file.get_cached_attributes().size;
   RIDGE_CO_TRY(co_await context.page_cache.run_extensible_write(inode_id, get_changed_range(), old_size,
@@ -420,7 +427,7 @@ Task<Status> copy_range(Request& request, uint64_t source_id, uint64_t source_of
   bool may_lack_room = !data.empty() && destination_handle->file.may_lack_room(range);
   if (may_lack_room)
     RIDGE_CO_TRY(co_await request.run_until_abandoned(
-        prepare_immediate_save(destination_handle->file, range, may_lack_room)));
+        prepare_immediate_save(destination_handle->file, range, /*needs_exact_quota=*/false, may_lack_room)));
   if (!data.empty()) {
     request.count_read_bytes(data.size());
     request.count_written_bytes(data.size());

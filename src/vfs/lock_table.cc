@@ -23,14 +23,18 @@ Error make_abandoned_error() { return {ErrorCode::kInterrupted, "a signal interr
 // Keeps an entry of `owners_`, which it creates if there is none.
 class LockTable::OwnerReference {
  public:
-  OwnerReference(LockTable& table, const OwnerKey& key)
-      : table_(table), entry_(table.owners_.try_emplace(key).first) {
+  OwnerReference(LockTable& table, const OwnerKey& key) : table_(table) {
+    bool is_new = false;
+    std::tie(entry_, is_new) = table.owners_.try_emplace(key);
+    if (is_new && key.kind == LockKind::kPosix) table.posix_owner_ids_.insert(key.owner_id);
     ++entry_->second.reference_count;
   }
   OwnerReference(const OwnerReference&) = delete;
   ~OwnerReference() {
     Owner& owner = entry_->second;
-    if (--owner.reference_count == 0 && owner.ranges_by_handle.empty()) table_.owners_.erase(entry_);
+    if (--owner.reference_count > 0 || !owner.ranges_by_handle.empty()) return;
+    if (get_key().kind == LockKind::kPosix) table_.posix_owner_ids_.extract(get_key().owner_id);
+    table_.owners_.erase(entry_);
   }
 
   const OwnerKey& get_key() const { return entry_->first; }

@@ -45,6 +45,8 @@ class LockTable {
   }
   // True if an owner other than the POSIX owner `owner_id` holds a lock through the handle.
   bool has_other_holder(InodeId inode_id, uint64_t handle_id, uint64_t owner_id) const;
+  // True from the first POSIX lock of `owner_id` until it has closed, or wholly unlocked, each such file.
+  bool has_posix_owner(uint64_t owner_id) const { return posix_owner_ids_.contains(owner_id); }
   bool has_exclusive_flock(InodeId inode_id, uint64_t handle_id) const;
   // These return the users that have requested the locks of the owner of `lock`, and of the handle's owners.
   LockFences::UserIds list_owner_users(InodeId inode_id, const FileLock& lock) const;
@@ -85,6 +87,7 @@ class LockTable {
   std::function<Task<Status>(ShardId)> acquisition_handler_;
   std::map<OwnerKey, Owner> owners_;
   std::set<std::pair<uint64_t, OwnerKey>> handle_owners_;  // The keys of each `ranges_by_handle`.
+  std::multiset<uint64_t> posix_owner_ids_;                // Of the keys of `owners_` with LockKind::kPosix.
   TaskGroup retry_tasks_;
 };
 

@@ -399,6 +399,7 @@ Task<Result<std::optional<Attributes>>> truncate_opened_file(Request& request, I
   const auto handle = context.files.get(std::get<2>(*entry));
   context.unused_handle_ids.erase(entry);
   RIDGE_CO_TRY(co_await clear_set_id_bits(request, handle->file));
+  context.page_cache.drop_truncated_pages(inode_id, /*size=*/0);
   RIDGE_CO_TRY(co_await handle->file.truncate_on_open());
   co_return handle->file.get_cached_attributes();
 }

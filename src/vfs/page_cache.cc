@@ -56,6 +56,7 @@ Task<Result<bool>> PageCache::add_file(const OpenFile& file, uint64_t recall_cou
     ++open_file_count_;
   }
   ++state->handle_count;
+  if (file.is_writable()) ++state->writable_handle_count;
   state->has_writer |= file.is_writable();
   state->has_writable_handle |= is_read_write;
   if (is_read_write && state->has_pages) mapped_inode_ids_.insert(inode_id);
@@ -133,6 +134,7 @@ void CachedPages::add_thread(pid_t thread_id) {
 void PageCache::remove_file(InodeId inode_id, bool is_writable) {
   leases_.remove_file(inode_id, is_writable);
   std::shared_ptr<CachedPages>& file = inodes_.find(inode_id)->pages;
+  if (is_writable) --file->writable_handle_count;
   if (--file->handle_count > 0) return;
   file = nullptr;
   --open_file_count_;
@@ -433,6 +435,25 @@ Task<> PageCache::prepare_truncation_reply(InodeId inode_id, uint64_t size) {
   co_await dropped->wait_until(get_time() + kBlockedDropTimeout);
 }
 
+void PageCache::drop_truncated_pages(InodeId inode_id, uint64_t size) {
+  const std::shared_ptr<CachedPages> file = find_file(inode_id);
+  if (!file || RIDGE_IS_BUG_PLANTED("abandoned-change-keeps-pages")) return;
+  file->min_truncated_size = std::min(file->min_truncated_size, size);
+  uint64_t cached_end = std::max(file->size_bounds.minimum, file->dropping_size_bounds.minimum);
+  for (const PageRead& read : file->reads) cached_end = std::max(cached_end, read.range.end);
+  if (!file->has_writable_handle || cached_end <= size) return;
+  // A drop stops at a dirty page until the truncation's reply, and the new last page is often dirty.
+  const uint64_t page_size = ::getpagesize();
+  const uint64_t page_end = (size + page_size - 1) / page_size * page_size;
+  for (const ByteRange range : {ByteRange{size, page_end}, ByteRange{page_end, kMaxFileSize}}) {
+    if (!range.empty()) tasks_.spawn(run_range_drop(inode_id, file, range));
+  }
+}
+
+Task<> PageCache::run_range_drop(InodeId inode_id, std::shared_ptr<CachedPages> file, ByteRange range) {
+  co_await drop_unlocked_pages(inode_id, *file, range);
+}
+
 Task<std::optional<uint64_t>> PageCache::find_smaller_kernel_size(InodeId inode_id, uint64_t size) {
   const std::shared_ptr<CachedPages> file = find_file(inode_id);
   if (!file || !file->has_started_page_read || refresher_.find_reported_size(inode_id) == size)
@@ -562,7 +583,8 @@ Task<bool> PageCache::write_merged_ranges(OpenFile& file, const CachedPages& sta
   }
 }
 
-Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain data) {
+Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain data,
+                                    bool follows_abandoned_change) {
   const std::shared_ptr<CachedPages> state = find_file(file.get_inode_id());
   const uint64_t id = *state->write_back_ids.insert(++state->write_back_count).first;
   const absl::Cleanup finish_write_back = [&] {
@@ -571,14 +593,20 @@ Task<Status> PageCache::write_pages(OpenFile& file, uint64_t offset, ByteChain d
   };
   RangeList ranges = state->snapshots.find_changed_ranges(offset, data);
   for (const ByteRange range : state->changing_ranges) ranges = subtract_ranges(ranges, {range});
+  const bool may_be_truncated =
+      follows_abandoned_change && !ranges.empty() && ranges.back().end > state->min_truncated_size;
   // Small integers in a new file leave hundreds of ranges in each page, which are slow to commit. A merge
   // waits for the rest of an append, which can be waiting for this write-back.
-  if (ranges.size() <= 1 || ranges.size() <= data.size() / kMinBytesPerRange || file.is_append_incomplete() ||
-      !co_await write_merged_ranges(file, *state, offset, data, ranges)) {
+  if (may_be_truncated || ranges.size() <= 1 || ranges.size() <= data.size() / kMinBytesPerRange ||
+      file.is_append_incomplete() || !co_await write_merged_ranges(file, *state, offset, data, ranges)) {
     if (count_bytes(ranges) < data.size()) file.record_dirty_pages({offset, offset + data.size()});
-    for (const ByteRange range : ranges) {
-      RIDGE_CO_TRY(co_await file.write(range.begin, data.slice(range.begin - offset, range.size()),
-                                       WriteSource::kMapping));
+    if (may_be_truncated) {
+      RIDGE_CO_TRY(co_await file.write_truncated_stores(offset, data, std::move(ranges)));
+    } else {
+      for (const ByteRange range : ranges) {
+        RIDGE_CO_TRY(co_await file.write(range.begin, data.slice(range.begin - offset, range.size()),
+                                         WriteSource::kMapping));
+      }
     }
   }
   state->snapshots.record_write_back(offset, data);

@@ -35,8 +35,8 @@ class PageCache final : private ExternalCache {
   bool is_open(InodeId inode_id) const { return inodes_.get_state(inode_id).pages != nullptr; }
   // True if the file has had a writable handle since its first open.
   bool has_writer(InodeId inode_id) const { return is_open(inode_id) && find_file(inode_id)->has_writer; }
-  size_t count_handles(InodeId inode_id) const {
-    return is_open(inode_id) ? find_file(inode_id)->handle_count : 0;
+  size_t count_writable_handles(InodeId inode_id) const {
+    return is_open(inode_id) ? find_file(inode_id)->writable_handle_count : 0;
   }
   bool has_open_files() const { return open_file_count_ > 0; }
   // Returns the files that may have pages in a writable shared mapping.
@@ -57,6 +57,10 @@ class PageCache final : private ExternalCache {
   Task<> prepare_forced_size_reply(InodeId inode_id, uint64_t size);
   // The same for the reply to a truncation. It does not wait for dirty pages.
   Task<> prepare_truncation_reply(InodeId inode_id, uint64_t size);
+  // Call it without suspending before a truncation to `size` enters the writer's queue, for which page reads
+  // wait. It starts dropping the removed pages. A store into one would be discarded even after another
+  // client's extension.
+  void drop_truncated_pages(InodeId inode_id, uint64_t size);
   // If a setattr reply raises the size, the kernel zeroes the cached page from the old size on, while a
   // splice can take it. Returns a size for that reply that zeroes no bytes of another client, or else
   // `saved_size`.
@@ -120,7 +124,8 @@ class PageCache final : private ExternalCache {
   Task<Status> run_extensible_write(InodeId inode_id, ByteRange range, uint64_t old_size,
                                     Task<Status> change);
   // Handles the kernel's write-back of dirty pages. It keeps other clients' changes of their other bytes.
-  Task<Status> write_pages(OpenFile& file, uint64_t offset, ByteChain data);
+  // With `follows_abandoned_change`, the kernel may have missed a truncation, which the pages must not undo.
+  Task<Status> write_pages(OpenFile& file, uint64_t offset, ByteChain data, bool follows_abandoned_change);
   // Returns true if write_pages() was called since the file's first open.
   bool has_written_pages(InodeId inode_id) const;
   // Returns once the kernel has neither the bytes nor the size of the writes that failed saves have
@@ -165,6 +170,7 @@ class PageCache final : private ExternalCache {
   Task<> refresh_size_and_notify(InodeId inode_id, std::shared_ptr<Event> refreshed);
   Task<> run_write_back(InodeId inode_id, std::shared_ptr<CachedPages> file, std::shared_ptr<Event> finished);
   Task<> invalidate_range(InodeId inode_id, CachedPages& file, ByteRange range);
+  Task<> run_range_drop(InodeId inode_id, std::shared_ptr<CachedPages> file, ByteRange range);
   Task<bool> drop_unlocked_pages(InodeId inode_id, CachedPages& file, ByteRange dropped_range);
 
   Client& client_;

@@ -454,28 +454,46 @@ def test_old_disk_starts_with_most_servers_down_since_its_copy(start_cluster, tm
     check_outcome(result.returncode, 3)
 
 
-@mark_known_issue("a sole node's old disk is not detected if only targets answer that are not witnesses",
-                  is_deterministic=False)
 def test_old_disk_starts_after_the_loss_of_its_witness_disk(start_cluster, tmp_path):
     cluster = start_cluster("--targets", 2, storage_count=1, has_trash=True)
     wait_for_progress_of_all_groups(cluster)
     cluster.run_local("pause", "meta-0")
     shutil.copytree(cluster.directory / "meta-0", tmp_path / "meta-0")
     cluster.run_local("resume", "meta-0")
-    for _ in range(2):  # The first write of a witness file may have earlier progress.
+    for _ in range(3):  # The first writes of a witness file may have earlier progress.
         records = {path: path.read_bytes() for path in cluster.directory.glob("storage-0/target-*/witness")}
         cluster.run("mkdir", f"ridge:/{os.urandom(8).hex()}")
-        wait_until(lambda: any(path.read_bytes() != record for path, record in records.items()),
-                   "the witness has stored the change")
+        wait_until(lambda: all(path.read_bytes() != record for path, record in records.items()),
+                   "both targets have stored the change")
     cluster.run_local("kill", "meta-0", "storage-0")
     replace_disk(cluster, "meta-0", tmp_path)
-    witness_directory = next(path.parent for path, record in records.items() if path.read_bytes() != record)
+    witness_directory = cluster.directory / "storage-0/target-0"
     shutil.rmtree(witness_directory)
     witness_directory.mkdir()
     spawn_meta_node(cluster, "meta-0")
     cluster.spawn("local", "start", cluster.directory, "storage-0").wait()
     cluster.run("ls", "ridge:/")
-    check_outcome("this disk is old, and" in read_log(cluster, "meta-0"), True)
+    assert "this disk is old, and" in read_log(cluster, "meta-0")
+
+
+def test_empty_disks_do_not_confirm_an_old_disk(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=3, has_trash=True)
+    wait_for_progress_of_all_groups(cluster)
+    copy_disk(cluster, "meta-0", tmp_path)
+    cluster.run("mkdir", "ridge:/directory")
+    cluster.run_local("kill", "meta-0", "storage-2")
+    cluster.run_local("wipe", "storage-0", "storage-1")
+    replace_disk(cluster, "meta-0", tmp_path)
+    spawn_meta_node(cluster, "meta-0")
+    cluster.run_local("start", "storage-0", "storage-1")
+    writer = cluster.spawn("mkdir", "ridge:/directory")
+    log_offset = len(read_log(cluster, "meta-0"))
+    pattern = r"waits for the targets \d+, which"
+    wait_until(lambda: writer.poll() == 0 or re.search(pattern, read_log(cluster, "meta-0")[log_offset:]),
+               "a shard serves, or waits only for storage-2")
+    assert writer.poll() != 0
+    cluster.run("server", "fail", "storage-2")
+    cluster.run("mkdir", "ridge:/other-directory")
 
 
 @pytest.mark.slow

@@ -1,5 +1,6 @@
 #include "meta/leases/lease_table.h"
 
+#include "base/simulation_hooks.h"
 #include "meta/records.h"
 #include "meta/shard.h"
 
@@ -99,7 +100,13 @@ Task<> LeaseTable::run_maintenance() {
     ranges_.remove_closed_writers();
     metadata_.expire_leases();
     contents_.erase_finished_invalidations();
-    holders_.erase_holders([this](LeaseHolder& holder) { return expire_holder(holder); });
+    bool may_have_ended_recall = false;
+    holders_.erase_holders([&](LeaseHolder& holder) {
+      may_have_ended_recall |= holder.has_range_leases && holder.has_recalls();
+      return expire_holder(holder);
+    });
+    // The removal of a closed writer ends its recalls, so the holder's answer would wake no waiting request.
+    if (may_have_ended_recall && !RIDGE_IS_BUG_PLANTED("closed-writer-wakes-no-waiter")) release_hook_();
     co_await metadata_.maintain_record();
   }
 }

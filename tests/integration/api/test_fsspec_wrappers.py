@@ -10,7 +10,6 @@ import pytest
 
 from api_environment import connect_file_system, fsspec, ridgefs
 from harness import wait_until
-from known_issues import check_outcome, mark_known_issue
 
 # It exceeds the buffers of the archive modules.
 CONTENTS = b"contents" * 20_000
@@ -93,7 +92,6 @@ def test_close_releases_a_mapped_cache_without_garbage_collection(shared_cluster
         gc.enable()
 
 
-@mark_known_issue("fsspec's reference file system drops a failed read, or reports it as an OSError")
 def test_failed_read_of_a_reference_is_not_absence(start_cluster):
     cluster = start_cluster(storage_count=1, has_trash=True)
     cluster.write_file("/file", CONTENTS)
@@ -102,19 +100,22 @@ def test_failed_read_of_a_reference_is_not_absence(start_cluster):
                                remote_options=make_options(cluster))
     assert chunks.getitems(["a", "b"], on_error="omit") == {"a": b"contents", "b": b"contents"}
     cluster.run_local("kill", "storage-0")
-    with pytest.raises(Exception, match="file") as failure:
-        chunks.getitems(["a", "b"], on_error="omit")
-    check_outcome(failure.type, ridgefs.ReadError)
+    for on_error in ("omit", "return", "raise"):
+        with pytest.raises(ridgefs.ReadError, match="file"):
+            chunks.getitems(["a", "b"], on_error=on_error)
+    for read_chunk in (chunks.__getitem__, chunks.fs.cat_file):
+        with pytest.raises(ridgefs.ReadError, match="file"):
+            read_chunk("a")
 
 
-@mark_known_issue("a whole-file cache above an archive reports a failed read as an OSError")
-def test_failed_read_in_a_cached_archive_is_not_absence(start_cluster, tmp_path):
+@pytest.mark.parametrize("cache_protocol", ["simplecache", "filecache"])
+def test_failed_read_in_a_cached_archive_is_not_absence(start_cluster, tmp_path, cache_protocol):
     cluster = start_cluster(storage_count=1, has_trash=True)
     cluster.write_file("/archive", make_zip_archive())
     archive = fsspec.get_mapper("zip://::ridge:///archive", ridge=make_options(cluster)).fs
-    cache = fsspec.filesystem("simplecache", fs=archive, cache_storage=str(tmp_path))
+    cache = fsspec.filesystem(cache_protocol, fs=archive, cache_storage=str(tmp_path))
     assert cache.cat("a") == CONTENTS
     cluster.run_local("kill", "storage-0")
-    with pytest.raises(Exception, match="archive") as failure:
-        cache.cat("b")
-    check_outcome(failure.type, ridgefs.ReadError)
+    for _ in range(2):  # The second read must not find a partial copy in the cache.
+        with pytest.raises(ridgefs.ReadError, match="archive"):
+            cache.cat("b")

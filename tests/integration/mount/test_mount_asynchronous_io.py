@@ -53,7 +53,8 @@ class Ring:
 
 
 @requires_io_uring
-@pytest.mark.parametrize("origin", ["open", "create", "registration", "open beside a descriptor"])
+@pytest.mark.parametrize("origin", ["open", "create", "registration", "open beside a descriptor",
+                                    "open beside O_PATH", "open beside a reader"])
 def test_close_of_a_direct_descriptor_saves_its_writes(start_cluster, mount_point, origin):
     cluster = start_cluster(storage_count=1)
     if origin != "create":
@@ -71,6 +72,9 @@ def test_close_of_a_direct_descriptor_saves_its_writes(start_cluster, mount_poin
         if origin == "open beside a descriptor":
             stack.enter_context(contextlib.suppress(OSError))
             stack.enter_context(open_descriptor(path, os.O_WRONLY))
+        if flags := {"open beside O_PATH": os.O_PATH, "open beside a reader": os.O_CLOEXEC}.get(origin):
+            stack.enter_context(contextlib.suppress(OSError))
+            stack.enter_context(open_descriptor(path, os.O_RDONLY | flags))
         ring.write_bytes(b"new")
         with pause_processes(server_pid):
             ring.close_slot()
@@ -88,6 +92,18 @@ def test_io_uring_write_to_an_ordinary_descriptor_is_buffered(start_cluster):
         with pause_processes(server_pid):
             ring.write_bytes(b"new", descriptor)
         os.close(descriptor)
+    assert cluster.read_file("/file") == b"new"
+
+
+@requires_io_uring
+def test_io_uring_write_beside_another_reader_is_buffered(start_cluster):
+    cluster = start_cluster(storage_count=1)
+    path, server_pid = cluster.mount() / "file", cluster.list_nodes()["storage-0"]["pid"]
+    with (open_descriptor(path, os.O_WRONLY | os.O_CREAT) as descriptor, contextlib.closing(Ring()) as ring,
+          start_python("import sys; file = open(sys.argv[1]); print(); input()", path) as reader):
+        assert reader.stdout.readline()
+        with pause_processes(server_pid):
+            ring.write_bytes(b"new", descriptor)
     assert cluster.read_file("/file") == b"new"
 
 

@@ -13,10 +13,19 @@ from mount_support import (OPEN_OUTSIDE_QUOTA_SOURCE, PYTHON, kill_mount, mount_
                            start_python)
 
 SCRIPT_PREFIX = OPEN_OUTSIDE_QUOTA_SOURCE + """
-import contextlib, fcntl, mmap, os, resource, sqlite3, sys
+import contextlib, ctypes, fcntl, mmap, os, resource, sqlite3, sys, threading
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+# A lock owner would get EDQUOT from the write. The thread is another owner, and closes no descriptor.
 def exceed_quota(descriptor):
-    os.pwrite(descriptor, b"n", 2 << 20)
+    CLONE_FILES = 0x400
+    written = threading.Event()
+    def write_as_other_owner():
+        assert ctypes.CDLL(None).unshare(CLONE_FILES) == 0
+        os.pwrite(descriptor, b"n", 2 << 20)
+        written.set()
+        threading.Event().wait()
+    threading.Thread(target=write_as_other_owner, daemon=True).start()
+    assert written.wait(60)
 """
 STORE_SCRIPT = """
 descriptor = open_outside_quota(sys.argv[1], os.O_RDWR)

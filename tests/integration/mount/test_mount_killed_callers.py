@@ -102,7 +102,8 @@ def test_truncation_with_a_dirty_page_follows_a_killed_truncation(cluster):
     source = f"mapping[0] = 0; os.ftruncate(descriptor, {PAGE_SIZE + 7}); mapping.flush(0, {PAGE_SIZE})"
     with start_python(CALLER_SCRIPT, path, f"{MAP}; mapping[:]", source) as truncator:
         assert truncator.stdout.readline() == "ready\n"
-        with kill_during_call(cluster, "meta", path, "", "os.ftruncate(descriptor, 1000)"):
+        # This drops the pages beyond this size, and the store needs the first one.
+        with kill_during_call(cluster, "meta", path, "", f"os.ftruncate(descriptor, {PAGE_SIZE + 1000})"):
             print(file=truncator.stdin, flush=True)
             assert truncator.stdout.readline() == "calling\n"
             wait_for_blocked_request(truncator)
@@ -126,16 +127,13 @@ def test_extending_fallocate_follows_a_killed_change(cluster):
 
 STORE = f"mapping[{PAGE_SIZE}:{PAGE_SIZE + 20}] = b'y' * 20"
 STORED_CONTENTS = b"x" * PAGE_SIZE + b"y" * 20 + b"x" * (PAGE_SIZE - 20)
-KEPT_STORES_REASON = "the kernel keeps its dirty pages after a failed truncation, and writes them back"
 
 
 def check_truncation(contents, size):
     """The killed truncation to `size` must have had its whole effect, or none."""
-    if contents != b"z" + STORED_CONTENTS[1:]:
-        check_outcome(contents, b"z" + STORED_CONTENTS[1:size])
+    assert contents in (b"z" + STORED_CONTENTS[1:], b"z" + STORED_CONTENTS[1:size])
 
 
-@mark_known_issue(KEPT_STORES_REASON, is_deterministic=False)
 @pytest.mark.parametrize("size", [0, PAGE_SIZE + 7])
 def test_killed_truncation_removes_earlier_stores(cluster, size):
     path = cluster.mount() / "file"
@@ -149,9 +147,8 @@ def test_killed_truncation_removes_earlier_stores(cluster, size):
     check_truncation(cluster.read_file("/file"), size)
 
 
-@mark_known_issue(KEPT_STORES_REASON, is_deterministic=False)
 def test_killed_truncation_removes_stores_of_another_process(cluster):
-    """The caller closes no file, so the page is written back after the commit."""
+    """The caller closes no file, so only the mount starts the write-back."""
     path, size = cluster.mount() / "file", PAGE_SIZE + 7
     source = f"os.truncate(sys.argv[1], {size})"
     with (open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping,
@@ -171,38 +168,76 @@ def test_killed_truncation_removes_stores_of_another_process(cluster):
     check_truncation(cluster.read_file("/file"), size)
 
 
-@pytest.mark.parametrize("is_killed", [True, pytest.param(False, marks=mark_known_issue(
-    "a store beyond the size of a running truncation is discarded", is_deterministic=False))])
-def test_store_follows_a_truncation_and_another_clients_extension(cluster, mount_point, is_killed):
+@pytest.mark.parametrize("kill_time, dirty_offset", [
+    ("before-store", None), ("during-msync", PAGE_SIZE), ("never", None), ("never", 1),
+    pytest.param("never", PAGE_SIZE, marks=mark_known_issue(
+        "a dirty page stops the drop of the later pages of a running truncation", is_deterministic=False))])
+def test_store_follows_a_truncation_and_another_clients_extension(cluster, mount_point, kill_time,
+                                                                  dirty_offset):
     """A paused reader delays the end of the truncation's handler, but not its commit."""
+    cluster.write_file("/file", b"x" * 3 * PAGE_SIZE)
+    first_source = f"input(); {MAP}; mapping[:]"
+    if dirty_offset is not None:
+        first_source += f"; mapping[{dirty_offset}] = 0"
+    store_source = f"mapping[{2 * PAGE_SIZE}] = ord('y'); mapping.flush()"
     reader_process = mount_in_foreground(cluster, mount_point)
     path = cluster.mount() / "file"
     other_path, observer_path = (cluster.mount("-o", "noleases") / "file" for _ in range(2))
     source = "os.truncate(sys.argv[1], 1)"
-    with (start_python(CALLER_SCRIPT, path, f"{MAP}; mapping[:]", f"{STORE}; mapping.flush()") as mapper,
+    with (start_python(CALLER_SCRIPT, path, first_source, store_source) as mapper,
           open_descriptor(other_path, os.O_RDWR) as other_descriptor,
           open_descriptor(mount_point / "file", os.O_RDONLY) as reader_descriptor,
           start_python(CALLER_SCRIPT, path, "os.close(descriptor)", source) as caller,
           ThreadPoolExecutor(1) as executor):
         assert caller.stdout.readline() == "ready\n"
+        print(file=mapper.stdin, flush=True)  # The caller's close would write a dirty page back.
         assert mapper.stdout.readline() == "ready\n"
         assert os.pread(reader_descriptor, 1, 0) == b"x"
         with pause_processes(reader_process.pid):
             print(file=caller.stdin, flush=True)
             wait_until(lambda: observer_path.stat().st_size == 1, "the truncation is committed")
-            if is_killed:
+            if kill_time == "before-store":
                 caller.kill()
                 caller.wait(COMMAND_TIMEOUT_S)
-            extension = executor.submit(os.ftruncate, other_descriptor, 2 * PAGE_SIZE)
-            wait_until(lambda: observer_path.stat().st_size == 2 * PAGE_SIZE, "the extension is committed")
+            extension = executor.submit(os.ftruncate, other_descriptor, 3 * PAGE_SIZE)
+            wait_until(lambda: observer_path.stat().st_size == 3 * PAGE_SIZE, "the extension is committed")
             print(file=mapper.stdin, flush=True)
             assert mapper.stdout.readline() == "calling\n"
+            if kill_time == "during-msync":
+                time.sleep(0.2)  # The kernel holds the write-back until the truncation's reply.
+                caller.kill()
             exit_code = mapper.wait(COMMAND_TIMEOUT_S)
         extension.result()
     # The store gets SIGBUS if the kernel has the truncated size.
     assert exit_code in (0, -signal.SIGBUS)
     if exit_code == 0:
-        check_outcome(cluster.read_file("/file")[PAGE_SIZE:PAGE_SIZE + 1], b"y")
+        check_outcome(cluster.read_file("/file"),
+                      b"x".ljust(2 * PAGE_SIZE, b"\0") + b"y".ljust(PAGE_SIZE, b"\0"))
+
+
+@pytest.mark.parametrize("is_killed", [True, False])
+def test_extension_after_a_truncation_has_no_earlier_stores(cluster, mount_point, is_killed):
+    """A paused reader delays the end of the truncation's handler."""
+    reader_process = mount_in_foreground(cluster, mount_point)
+    path, other_path = cluster.mount() / "file", cluster.mount("-o", "noleases") / "file"
+    with (open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping,
+          open_descriptor(mount_point / "file", os.O_RDONLY) as reader_descriptor,
+          start_python(CALLER_SCRIPT, path, "os.close(descriptor)", "os.truncate(sys.argv[1], 1)") as caller):
+        assert caller.stdout.readline() == "ready\n"
+        assert os.pread(reader_descriptor, 1, 0) == b"x"
+        mapping[PAGE_SIZE] = ord("y")
+        with pause_processes(reader_process.pid):
+            print(file=caller.stdin, flush=True)
+            wait_until(lambda: other_path.stat().st_size == 1, "the truncation is committed")
+            if is_killed:
+                caller.kill()
+                caller.wait(COMMAND_TIMEOUT_S)
+                os.fsync(descriptor)
+            os.truncate(other_path, 2 * PAGE_SIZE)
+        caller.wait(COMMAND_TIMEOUT_S)
+        os.fsync(descriptor)
+        assert cluster.read_file("/file") == b"x".ljust(2 * PAGE_SIZE, b"\0")
+        assert mapping[:] == b"x".ljust(2 * PAGE_SIZE, b"\0")
 
 
 MAX_SEEKING_THREAD_COUNT = 8  # Of the 16 refresh threads.

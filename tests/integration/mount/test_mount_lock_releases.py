@@ -1,17 +1,20 @@
 """Each way of giving up a lock saves first, and no client sees the lock afterwards."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import mmap
 import os
 import struct
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import COMMAND_TIMEOUT_S
 from lock_support import LOCK_KINDS, SCRIPT_PREFIX, take_lock, try_lock
-from mount_support import expect_error, mount_in_foreground, open_descriptor, pause_processes, start_python
+from mount_support import (check_libc_result, expect_error, is_stopped, mount_in_foreground, open_descriptor,
+                           pause_processes, start_python)
 
 OPEN_FLAGS = os.O_RDWR | os.O_CREAT
 
@@ -80,6 +83,43 @@ def test_flock_ends_with_its_close_beside_a_slow_save(start_cluster):
             mapping[0] = 1
             os.close(holder)
             assert try_lock(contender, "flock")
+
+
+@pytest.mark.parametrize("change", [
+    "write", "write of another thread", "store",
+    "write of another thread, without pages"])
+def test_flock_that_a_mapping_holds_guards_changes_after_its_close(start_cluster, change):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    for name in ("/lock", "/data"):
+        cluster.write_file(name, b"old")
+    first, second = cluster.mount(), cluster.mount()
+    server_pid = cluster.list_nodes()["storage-0"]["pid"]
+    # Python's mmap would keep a descriptor.
+    map_file = ctypes.CDLL(None).mmap
+    map_file.restype = ctypes.c_void_p
+    unmap_file = ctypes.CDLL(None, use_errno=True).munmap
+    with (open_descriptor(first / "data", os.O_RDWR) as data, mmap.mmap(data, 0) as mapping,
+          open_descriptor(second / "lock", os.O_RDONLY) as contender, ThreadPoolExecutor(1) as pool):
+        assert mapping[:] == b"old"
+        holder = os.open(first / "lock", os.O_RDONLY)
+        take_lock(holder, "flock")
+        address = map_file(None, ctypes.c_size_t(3), mmap.PROT_READ, mmap.MAP_SHARED, holder,
+                           ctypes.c_long(0))
+        if change == "write of another thread":
+            assert ctypes.string_at(address, 3) == b"old"
+        with pause_storage_briefly(cluster, duration_s=1.5):
+            os.close(holder)
+            if change == "store":
+                mapping[:] = b"new"
+            elif change == "write":
+                os.pwrite(data, b"new", 3)
+            else:
+                pool.submit(os.pwrite, data, b"new", 3).result()
+            check_libc_result(unmap_file(ctypes.c_void_p(address), ctypes.c_size_t(3)))
+            take_lock(contender, "flock")
+            # The save cannot have ended while the server is stopped.
+            assert not is_stopped(server_pid)
+            assert (second / "data").read_bytes().endswith(b"new")
 
 
 @pytest.mark.parametrize("kind", LOCK_KINDS)

@@ -4,7 +4,6 @@ import contextlib
 import sqlite3
 
 import pytest
-from known_issues import check_outcome, mark_known_issue
 from mount_support import PYTHON, run_program
 
 ROW_COUNT = 8
@@ -49,8 +48,6 @@ def test_partial_checkpoint_above_the_quota_keeps_commits(shared_cluster, shared
     assert row_count == ROW_COUNT
 
 
-# The estimate of the room expires 1 s after the open, so the test passes on a slow host.
-@mark_known_issue("a mount buffers writes for room that another file has taken", is_deterministic=False)
 @pytest.mark.parametrize("mount_index", [0, 1], ids=["same mount", "other mount"])
 def test_partial_checkpoint_after_the_growth_of_another_file_keeps_commits(
     shared_cluster, shared_mounts, store_directory, mount_index
@@ -60,4 +57,4 @@ def test_partial_checkpoint_after_the_growth_of_another_file_keeps_commits(
     row_count = count_rows_after_partial_checkpoint(
         shared_cluster, shared_mounts[0], store_directory, "64M",
         lambda path: run_program(PYTHON, "-c", CHECKPOINT_SCRIPT, path, "passive", filler_path))
-    check_outcome(row_count, ROW_COUNT)
+    assert row_count == ROW_COUNT

@@ -69,12 +69,34 @@ def test_overwrite_at_an_outdated_size_is_interrupted_once(paths):
     assert paths[1].read_bytes() == b"y" * 90 + b"x" * 10
 
 
-def test_most_writes_need_no_flags(shared_cluster, store_directory, mount_point, tmp_path):
+@pytest.fixture
+def traced_file(shared_cluster, store_directory, mount_point, tmp_path):
+    """A path on a mount, and that of the trace of the mount's opens and positional reads."""
     trace_path = tmp_path / "trace"
-    command = [*STRACE, "-D", "-f", "-qq", "-o", trace_path, "-e", "trace=openat",
+    command = [*STRACE, "-D", "-f", "-qq", "-y", "-o", trace_path, "-e", "trace=openat,pread64",
                *make_command("mount", mount_point)]
     subprocess.run(command, env=shared_cluster.environment, check=True, timeout=COMMAND_TIMEOUT_S)
-    with open_descriptor(mount_point / store_directory[1:] / "file", os.O_WRONLY | os.O_CREAT) as writer:
+    return mount_point / store_directory[1:] / "file", trace_path
+
+
+def count_inspections(trace_path):
+    trace = trace_path.read_text()
+    return trace.count("/syscall>, ") - trace.count('"running')
+
+
+def test_most_writes_need_no_flags(traced_file):
+    path, trace_path = traced_file
+    with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as writer:
+        initial_count = count_inspections(trace_path)
         for offset in [*range(100)] * 2:
             os.pwrite(writer, b"x", offset)
+    assert count_inspections(trace_path) - initial_count < 10
+
+
+def test_appends_reuse_the_descriptor_that_shows_their_flags(traced_file):
+    path, trace_path = traced_file
+    with open_descriptor(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND) as writer:
+        for _ in range(100):
+            os.write(writer, b"x")
+    assert count_inspections(trace_path) >= 100
     assert trace_path.read_text().count('/syscall"') < 10

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import fcntl
 import os
 import time
 
@@ -59,8 +60,6 @@ def test_refused_extension_keeps_an_overwrite(directories, path):
     assert (directories[1] / "file").read_bytes() == b"new"
 
 
-# The test passes if the background save precedes the writes to the second file.
-@mark_known_issue("an immediate save takes the room of another file's buffer", is_deterministic=False)
 def test_second_file_at_the_quota_keeps_the_writes_of_the_first(directories, path):
     filler_path = directories[0] / "filler"
     filler_path.touch()
@@ -69,4 +68,49 @@ def test_second_file_at_the_quota_keeps_the_writes_of_the_first(directories, pat
         with expect_error(errno.EDQUOT):
             for _ in range(LIMIT_BYTES // len(BLOCK) + 1):
                 os.write(filler, BLOCK)
+    assert (directories[1] / "file").stat().st_size == len(BLOCK)
+
+
+@pytest.mark.parametrize("extend_file", [os.ftruncate, lambda file, size: os.posix_fallocate(file, 0, size)],
+                         ids=["ftruncate", "fallocate"])
+@pytest.mark.parametrize("is_write_first", [True, False], ids=["write first", "extension first"])
+def test_extension_of_a_second_file_discards_no_write(directories, path, extend_file, is_write_first):
+    filler_path = path.with_name("filler")
+    with open_for_writing(path) as descriptor, open_for_writing(filler_path, os.O_CREAT) as filler:
+        calls = [lambda: os.write(descriptor, BLOCK), lambda: extend_file(filler, LIMIT_BYTES - 3)]
+        first_call, second_call = calls if is_write_first else reversed(calls)
+        first_call()
+        with expect_error(errno.EDQUOT):
+            second_call()
+    assert (directories[1] / "file").read_bytes() == (BLOCK if is_write_first else b"old")
+
+
+def test_other_mount_cannot_take_the_room_of_a_lock_owner(directories, path):
+    (directories[1] / "filler").touch()
+    with open_for_writing(path.with_name("lock"), os.O_CREAT) as lock, open_for_writing(path) as descriptor:
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        os.write(descriptor, BLOCK)
+        with expect_error(errno.EDQUOT):
+            os.truncate(directories[1] / "filler", LIMIT_BYTES - 3)
+    assert (directories[1] / "file").read_bytes() == BLOCK
+
+
+def test_write_of_a_lock_owner_fails_at_a_new_quota(shared_cluster, directories):
+    with open_for_writing(directories[0] / "file", os.O_CREAT) as descriptor:
+        fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        shared_cluster.run("quota", "set", directories[0], "--bytes", len(BLOCK))
+        os.write(descriptor, BLOCK)
+        with expect_error(errno.EDQUOT):
+            os.write(descriptor, BLOCK)
+    assert (directories[1] / "file").read_bytes() == BLOCK
+
+
+# The test passes if the background save precedes the truncation.
+@mark_known_issue("another client can take the room of a writer without POSIX locks", is_deterministic=False)
+def test_other_mount_cannot_take_the_room_of_a_buffered_write(directories, path):
+    (directories[1] / "filler").touch()
+    with open_for_writing(path) as descriptor:
+        os.write(descriptor, BLOCK)
+        with contextlib.suppress(OSError):
+            os.truncate(directories[1] / "filler", LIMIT_BYTES - 3)
     check_outcome((directories[1] / "file").stat().st_size, len(BLOCK))

@@ -14,6 +14,7 @@
 #include "protocol/change_log.h"
 #include "simulation/cluster/absence_check.h"
 #include "simulation/cluster/backup_check.h"
+#include "simulation/cluster/closed_writer_check.h"
 #include "simulation/cluster/damaged_save_check.h"
 #include "simulation/cluster/discovery_check.h"
 #include "simulation/cluster/earlier_contents_check.h"
@@ -100,6 +101,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, std::
       co_await Client::connect({.connection = cluster.get_connection_options(), .unavailable_timeout = 0s}));
   if (workload_name == "stale-mirror") co_return co_await check_stale_mirror(cluster, *client);
   if (workload_name == "silent-open") co_return co_await check_silent_open(cluster, *client, scenario);
+  if (workload_name == "closed-writer") co_return co_await check_closed_writer(cluster, *client);
   if (workload_name == "folds") co_return co_await check_folds(*client, 30);
   if (draw_boolean(0.1)) co_await check_damaged_saves(cluster, *client, scenario);
   if (draw_boolean(0.03)) co_await check_user_redundancy(cluster, *client);
@@ -110,7 +112,7 @@ Task<> run_scenario(Simulator& simulator, std::string required_fault_name, std::
                              make_append_workload(scenario),
                              make_rename_workload(),
                              make_path_workload(),
-                             make_lock_workload(scenario),
+                             make_lock_workload(cluster, scenario),
                              make_lease_workload(scenario),
                              make_unsynced_workload(scenario),
                              make_page_cache_workload(scenario),

@@ -27,7 +27,7 @@ std::unique_ptr<Workload> make_append_workload(const Scenario& scenario);
 // Writes thousands of separate ranges of one chunk in each save.
 std::unique_ptr<Workload> make_strided_workload(const Scenario& scenario);
 // Increments a counter in a shared file under an exclusive lock.
-std::unique_ptr<Workload> make_lock_workload(const Scenario& scenario);
+std::unique_ptr<Workload> make_lock_workload(SimulatedCluster& cluster, const Scenario& scenario);
 // Moves files and directories between the directories of several shards.
 std::unique_ptr<Workload> make_rename_workload();
 // Closes, moves and replaces the directories of paths that the clients have cached.

@@ -173,6 +173,28 @@ SIMULATION_TEST_F(PowerCut, FormerWitnessesThatReturnDoNotConfirmOldCopies) {
   co_await expect_wait_for_fifth_node();
 }
 
+SIMULATION_TEST_F(PowerCut, LastFailedServerRefutesOldCopiesIfItRanSince) {
+  CO_ASSERT_OK(
+      co_await start_cluster({.meta_count = 5, .storage_count = 3, .thread_count = 1, .shard_count = 1}));
+  int failed_count = 0;
+  for (const std::string& name : cluster->get_storage_names()) {
+    co_await sleep_for(3s);
+    crash_nodes({name});
+    CO_ASSERT_TRUE(co_await wait_for_target_count(TargetState::kFailed, ++failed_count, 30min));
+  }
+  co_await sleep_for(3s);
+  const std::array images = copy_two_disks();
+  crash_nodes({"meta-0", "meta-3"});  // Otherwise they would need the answers of storage-0 and storage-1.
+  for (const std::string& name : cluster->get_storage_names()) cluster->start_node(name);
+  co_await sleep_for(10s);
+  co_await lose_change_on_two_disks(images);
+  for (const char* name : {"storage-0", "storage-1"}) {
+    for (const std::string& meta_name : cluster->get_meta_names())
+      get_simulator().get_network().block(meta_name, name);
+  }
+  co_await expect_wait_for_fifth_node();
+}
+
 SIMULATION_TEST_F(PowerCut, DamagedSequenceFileIsNotConfirmed) {
   CO_ASSERT_OK(co_await start_five_nodes());
   CO_ASSERT_OK(co_await pause_resync());
