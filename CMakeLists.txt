@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(ridgefs VERSION 0.5.0 LANGUAGES C CXX)
+project(ridgefs VERSION 0.6.0 LANGUAGES C CXX)
 
 option(RIDGE_BUILD_TESTS "Build the tests" ON)
 set(RIDGE_SANITIZER "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
