@@ -5,11 +5,11 @@
 #include <unistd.h>
 
 #include <deque>
-#include <fstream>
 #include <future>
 #include <thread>
 
 #include "node/meta_thread.h"
+#include "node/restart.h"
 #include "node/storage_thread.h"
 #include "replica/rocksdb_store.h"
 #include "runtime/real/real_runtime.h"
@@ -130,22 +130,7 @@ class ExitWatchdog {
 // A transaction can neither continue without a value nor be undone, so the whole process starts again.
 [[noreturn]] void restart_after_read_failure(uint32_t thread_index, const Error& error) {
   spdlog::error("{}; the node restarts and verifies the store of thread {}", error.message, thread_index);
-  spdlog::default_logger()->flush();
-  std::vector<std::string> arguments;
-  std::ifstream command_line("/proc/self/cmdline");
-  for (std::string argument; std::getline(command_line, argument, '\0');) arguments.push_back(argument);
-  command_line.close();
-  std::vector<char*> argument_pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, argument_pointers.begin(), [](std::string& text) { return text.data(); });
-  std::string variable = fmt::format("{}={}", kSuspectThreadVariable, thread_index);
-  std::vector<char*> environment{variable.data()};
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    if (!std::string_view(*entry).starts_with(kSuspectThreadVariable)) environment.push_back(*entry);
-  }
-  environment.push_back(nullptr);
-  execve("/proc/self/exe", argument_pointers.data(), environment.data());
-  spdlog::critical("{}", make_system_error(errno, "cannot restart the node").message);
-  _exit(EXIT_FAILURE);
+  restart_process(kSuspectThreadVariable, std::to_string(thread_index));
 }
 
 Task<Result<std::unique_ptr<KeyValueStore>>> open_real_store(RocksDbOptions options, std::string directory) {
