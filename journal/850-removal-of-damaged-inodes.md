@@ -14,8 +14,8 @@
 
 A wrong guess: the parked file was expected to make `resync wait` report a loss, as a comment said. The wait reported success, also for the files that journal 815 parks.
 
-**What stays.** Blobs and quota that only the damaged field recorded. A damaged inode without a name stays too.
-The test of the quota is expected to fail: `known_issue_quota_of_damaged_inode`.
+**What stays.** Blobs that only the damaged field recorded. A damaged inode without a name stays too.
+The test of the blobs is expected to fail: `known_issue_blobs_of_damaged_inode`. The quota stayed too, until [journal 926](926-correcting-usage-counters.md).
 
 **Not fixed: a damaged record that belongs to no file.** Entries of the trash are now skipped, because that only keeps a file longer. The others have no safe default.
 A skipped prepared transaction can be the second half of a committed `link`, and the unlink of the first name would then delete the file.

@@ -2,12 +2,15 @@
 
 #include "base/simulation_hooks.h"
 #include "meta/records.h"
+#include "replica/consistency_monitor.h"
 
 namespace ridge {
 namespace {
 
 constexpr size_t kPageSize = RIDGE_STEP_SIZE(128);
 constexpr Duration kReplyInterval = 5s;
+// It bounds the memory of a correction, which has an entry for each counter of these buckets.
+constexpr size_t kMaxCorrectedBucketCount = 64;
 
 }  // namespace
 
@@ -42,15 +45,50 @@ Task<Result<CheckUsageRequest::Reply>> UsageChecker::find_violations() {
         fmt::format("shard {} counted {} directories for the wrong quotas; it has corrected that",
                     shard_.get_id(), moved_count));
   }
-  if (!co_await are_counters_right())
-    reply.violations.push_back(
-        fmt::format("the usage counters of shard {} differ from its inodes", shard_.get_id()));
+  const UsageLedger::Audit audit = co_await run_audit({});
+  absl::btree_set<size_t> wrong_buckets;
+  for (size_t bucket = 0; bucket < audit.bucket_differences.size(); ++bucket) {
+    if (audit.bucket_differences[bucket] != 0 && wrong_buckets.size() < kMaxCorrectedBucketCount)
+      wrong_buckets.insert(bucket);
+  }
+  if (wrong_buckets.empty()) co_return reply;
+  // An audit omits a damaged inode, whose removal would then subtract its charge a second time.
+  const bool can_correct = !has_damaged_inode();
+  if (can_correct) co_await correct_counters(std::move(wrong_buckets));
+  reply.violations.push_back(
+      fmt::format("the usage counters of shard {} differ from its inodes; {}", shard_.get_id(),
+                  can_correct ? "each check corrects some or all of them"
+                              : "a check corrects them once its damaged inodes are removed"));
   co_return reply;
 }
 
-Task<bool> UsageChecker::are_counters_right() {
+bool UsageChecker::has_damaged_inode() {
+  const absl::btree_set<InodeId>* inode_ids = find_quarantined_inode_ids();
+  const BackgroundTransaction transaction(shard_.get_leadership());
+  return inode_ids == nullptr ||
+         std::ranges::any_of(absl::btree_set<InodeId>(*inode_ids), [&](InodeId inode_id) {
+           return shard_.get_inodes().load(*transaction, inode_id).has_error_code(ErrorCode::kCorrupt);
+         });
+}
+
+// A change of an inode leaves the error of each counter as it is, so the corrections stay valid.
+Task<> UsageChecker::correct_counters(absl::btree_set<size_t> buckets) {
   UsageLedger& ledger = shard_.get_inodes().get_ledger();
-  UsageLedger::Audit& audit = ledger.get_audit().emplace(UsageLedger::Audit());
+  const UsageLedger::Audit audit = co_await run_audit(std::move(buckets));
+  for (const auto& [key, correction] : audit.corrections) {
+    if (correction == Usage()) continue;
+    co_await shard_.wait_for_scan_turn();
+    co_await shard_.get_leadership().wait_for_capacity();
+    const BackgroundTransaction transaction(shard_.get_leadership());
+    ledger.add_to_counter(*transaction, key, correction);
+    ledger.flush(*transaction);
+  }
+}
+
+Task<UsageLedger::Audit> UsageChecker::run_audit(absl::btree_set<size_t> corrected_buckets) {
+  UsageLedger& ledger = shard_.get_inodes().get_ledger();
+  UsageLedger::Audit& audit =
+      ledger.get_audit().emplace(UsageLedger::Audit{.corrected_buckets = std::move(corrected_buckets)});
   for (; audit.end_inode_id != kEndInodeId; co_await shard_.wait_for_scan_turn()) {
     const BackgroundTransaction transaction(shard_.get_leadership());
     const InodeTable::Page page =
@@ -68,7 +106,7 @@ Task<bool> UsageChecker::are_counters_right() {
       audit.end_key.second = counters.size() < kPageSize ? UINT64_MAX : counters.rbegin()->first + 1;
     }
   }
-  co_return std::exchange(ledger.get_audit(), std::nullopt)->difference == 0;
+  co_return *std::exchange(ledger.get_audit(), std::nullopt);
 }
 
 }  // namespace ridge

@@ -14,7 +14,9 @@ class UsageChecker {
  private:
   Task<> run_check(uint64_t check_id);
   Task<Result<CheckUsageRequest::Reply>> find_violations();
-  Task<bool> are_counters_right();
+  Task<UsageLedger::Audit> run_audit(absl::btree_set<size_t> corrected_buckets);
+  bool has_damaged_inode();
+  Task<> correct_counters(absl::btree_set<size_t> buckets);
 
   Shard& shard_;
   TreeTracker& tracker_;

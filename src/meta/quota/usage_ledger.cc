@@ -94,15 +94,20 @@ Charge get_charge(const Inode& inode) {
   return charge;
 }
 
+void UsageLedger::Audit::add_difference(CounterKey key, Usage usage) {
+  const size_t bucket = (key.second + to_integer(key.first)) % kAuditBucketCount;
+  bucket_differences[bucket] += compute_weighted_sum(key, usage);
+  if (corrected_buckets.contains(bucket)) corrections[key] += usage;
+}
+
 void UsageLedger::Audit::add_charge(InodeId inode_id, const Charge& charge) {
-  visit_counters(inode_id, charge,
-                 [this](CounterKey key, Usage usage) { difference += compute_weighted_sum(key, usage); });
+  visit_counters(inode_id, charge, [this](CounterKey key, Usage usage) { add_difference(key, usage); });
 }
 
 void UsageLedger::Audit::add_counter(CounterKey key, const UsageCounter& counter) {
-  difference -= compute_weighted_sum(key, counter.usage);
+  add_difference(key, Usage() - counter.usage);
   for (const InodeId tree_id : counter.tree_ids)
-    difference += compute_weighted_sum({CounterKind::kTree, to_integer(tree_id)}, counter.usage);
+    add_difference({CounterKind::kTree, to_integer(tree_id)}, counter.usage);
 }
 
 const UsageLedger::Header& UsageLedger::get_header(Transaction& transaction) {
@@ -171,15 +176,19 @@ void UsageLedger::add_directory_usage(Transaction& transaction, InodeId director
   add_usage(transaction, key, change);
 }
 
+void UsageLedger::add_to_counter(Transaction& transaction, CounterKey key, Usage change) {
+  if (key.first == CounterKind::kDirectory)
+    add_directory_usage(transaction, InodeId{key.second}, change);
+  else
+    add_usage(transaction, key, change);
+}
+
 void UsageLedger::replace_charge(Transaction& transaction, InodeId inode_id, const Charge& old_charge,
                                  const Charge& new_charge) {
   if (old_charge == new_charge || inode_id >= get_header(transaction).counted_end_id) return;
   const auto add_change = [&](CounterKey key, Usage change) {
-    if (audit_ && inode_id < audit_->end_inode_id) audit_->difference += compute_weighted_sum(key, change);
-    if (key.first == CounterKind::kDirectory)
-      add_directory_usage(transaction, InodeId{key.second}, change);
-    else
-      add_usage(transaction, key, change);
+    if (audit_ && inode_id < audit_->end_inode_id) audit_->add_difference(key, change);
+    add_to_counter(transaction, key, change);
   };
   // In this order, a directory's counter does not pass through zero, where it loses its trees.
   visit_counters(inode_id, new_charge, add_change);

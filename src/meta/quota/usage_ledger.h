@@ -70,12 +70,19 @@ class UsageLedger {
     }
   };
 
+  static constexpr size_t kAuditBucketCount = 4096;
+
   // A comparison in progress. It follows the changes of the inodes and counters that it has passed.
   struct Audit {
     InodeId end_inode_id{};
     CounterKey end_key{};
-    uint64_t difference = 0;  // Of weighted sums. It ends at zero if all counters are right.
+    // Of weighted sums, by a hash of the key. Each ends at zero if the counters of its bucket are right.
+    std::vector<uint64_t> bucket_differences = std::vector<uint64_t>(kAuditBucketCount);
+    // `corrections` ends with what each counter of the buckets in `corrected_buckets` lacks.
+    absl::btree_set<size_t> corrected_buckets;
+    absl::btree_map<CounterKey, Usage> corrections;
 
+    void add_difference(CounterKey key, Usage usage);
     void add_charge(InodeId inode_id, const Charge& charge);
     void add_counter(CounterKey key, const UsageCounter& counter);
   };
@@ -95,6 +102,8 @@ class UsageLedger {
 
   void replace_charge(Transaction& transaction, InodeId inode_id, const Charge& old_charge,
                       const Charge& new_charge);
+  // Adding to a directory's counter also adds to those of its trees.
+  void add_to_counter(Transaction& transaction, CounterKey key, Usage change);
   // The result is valid until the next flush().
   const UsageCounter& get_counter(Transaction& transaction, CounterKey key) {
     return load_counter(transaction, key).counter;

@@ -134,13 +134,18 @@ class MutatedRecord : public SecurityFixture {
     co_return status ? status->counts : FileCounts();
   }
 
+  Task<> resize_file_repeatedly(std::string path) {
+    CO_ASSERT_ASSIGN(const Attributes file, co_await admin->put_file({}, path, Bytes()));
+    for (uint64_t size = 1;; ++size)
+      CO_ASSERT_OK(co_await admin->set_attributes({}, file.inode_id, {.size = size}));
+  }
+
   // The first check corrects the counters.
-  Task<> expect_recovery(
-      testing::Matcher<std::vector<std::string>> remaining_violations = testing::IsEmpty()) {
+  Task<> expect_recovery() {
     CO_ASSERT_OK(co_await set_resync_paused(cluster.get_connection(), false));
     co_await sleep_for(5min);
     co_await list_violations();
-    EXPECT_THAT(co_await list_violations(), remaining_violations);
+    EXPECT_THAT(co_await list_violations(), testing::IsEmpty());
     CO_ASSERT_ASSIGN(const WaitResult result, co_await wait_for_resync(cluster.get_connection()));
     EXPECT_EQ(result.outcome, WaitOutcome::kProtected);
   }
@@ -247,14 +252,33 @@ SIMULATION_TEST_F(MutatedRecord, InvalidInodeLeavesTheResyncQueue) {
                    co_await wait_for_resync(cluster.get_connection(), {.deadline = get_time() + 5min}));
   EXPECT_NE(result.outcome, WaitOutcome::kPending) << "the wait for resync includes the invalid inode";
   CO_ASSERT_OK(co_await admin->get_namespace().unlink({}, kRootInode, "file"));
-  // Without the geometry, the stored bytes that the parity was charged are unknown.
-  co_await expect_recovery(testing::ElementsAre(testing::HasSubstr("the usage counters")));
+  co_await expect_recovery();
+}
+
+// Without the geometry, the stored bytes that the parity was charged are unknown.
+SIMULATION_TEST_F(MutatedRecord, CheckReleasesTheQuotaOfARemovedDamagedInode) {
+  co_await create_file(/*needs_resync=*/false);
+  co_await mutate_inode(remove_geometry);
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_THAT(co_await list_violations(),
+                testing::Contains(testing::HasSubstr("once its damaged inodes are removed")));
+  }
+  CO_ASSERT_OK(co_await admin->get_namespace().unlink({}, kRootInode, "file"));
+  {
+    TaskGroup writers;
+    for (int index = 0; index < 8; ++index) writers.spawn(resize_file_repeatedly(fmt::format("/{}", index)));
+    EXPECT_THAT(co_await list_violations(), testing::Contains(testing::HasSubstr("the usage counters")));
+  }
+  EXPECT_THAT(co_await list_violations(),
+              testing::Not(testing::Contains(testing::HasSubstr("the usage counters"))));
+  co_await expect_recovery();
 }
 
 // Known issue: see CMakeLists.txt.
-SIMULATION_TEST_F(MutatedRecord, DISABLED_RemovalOfADamagedInodeReleasesItsQuota) {
+SIMULATION_TEST_F(MutatedRecord, DISABLED_RemovalOfADamagedInodeDeletesItsBlobs) {
   co_await create_file(/*needs_resync=*/false);
-  co_await mutate_inode(remove_geometry);
+  co_await mutate_inode(
+      [](Inode& inode) { inode.contents.first_chunk->copies.front().layers.front().units.clear(); });
   CO_ASSERT_OK(co_await admin->get_namespace().unlink({}, kRootInode, "file"));
   co_await expect_recovery();
 }
