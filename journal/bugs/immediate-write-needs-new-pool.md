@@ -28,5 +28,14 @@ with a generation of only zeros, which `mirror split` returned, and that `fsync`
 | Always omit the new mirrors | Rejected by reading. A file that is written continually would never finish its conversion |
 | Remove the mechanism (chosen) | The promise has no exception, and the stall is a known issue again |
 
+## A second option: the writer undoes the conversion
+
+A deleted mirror is not stale, so this would need no exception from the promise. It was tried with the commands, in the state of the test, and not implemented.
+After `ridge mirror delete` of one new mirror, the put succeeded with all remaining mirrors in sync. That is a workaround for the owner. A writer cannot do it safely:
+
+- A conversion deletes the old mirrors one at a time. After the first deletion of a conversion from `-N 2` to parity, the layout equals that of a conversion from `-N 1`. Undoing it would leave one copy.
+- `replacement_id` names only one of the two mirrors that a conversion from `-N 1` to `-N 2` adds. The other looks like one that the owner added.
+- A writer need not own the file.
+
 **Test** of the loss: `test_immediate_write_is_protected_after_a_second_conversion`.
 That of the stall is expected to fail: `test_immediate_write_does_not_need_the_pool_of_an_unfinished_conversion`.
