@@ -26,11 +26,11 @@ class ShardService final : public LeaderService {
  public:
   ShardService(Leadership& leadership, RpcServer& server, ClusterConnection& connection,
                const ShardOptions& options, const FileOptions& file_options, ShardServiceMap& leaders,
-               RequestScheduler& scheduler)
+               RequestScheduler& scheduler, TrashBudget& trash_budget)
       : leaders_(leaders),
         shard_(leadership, connection, options, server.get_cluster_secret()),
         files_(shard_, file_options),
-        namespace_(shard_, files_),
+        namespace_(shard_, files_, trash_budget),
         step_runner_(namespace_),
         service_(server, get_route(shard_.get_id())) {
     shard_.set_scheduler(scheduler);
@@ -202,11 +202,12 @@ struct ReplayService final : LeaderService {
 class ShardHost::Implementation {
  public:
   Implementation(RpcServer& server, ClusterConnection& connection, ShardOptions options,
-                 FileOptions file_options)
+                 FileOptions file_options, TrashBudget& trash_budget)
       : server_(server),
         connection_(connection),
         options_(options),
         file_options_(file_options),
+        trash_budget_(trash_budget),
         service_(server, kSessionRoute) {
     service_.add_handler(this, &Implementation::handle_keep_alive);
   }
@@ -230,7 +231,7 @@ class ShardHost::Implementation {
 
   std::unique_ptr<LeaderService> create_service(Leadership& leadership) {
     return std::make_unique<ShardService>(leadership, server_, connection_, options_, file_options_, leaders_,
-                                          scheduler_);
+                                          scheduler_, trash_budget_);
   }
 
   const RequestScheduler& get_scheduler() const { return scheduler_; }
@@ -264,14 +265,16 @@ class ShardHost::Implementation {
   ClusterConnection& connection_;
   ShardOptions options_;
   FileOptions file_options_;
+  TrashBudget& trash_budget_;
   ShardServiceMap leaders_;
   RequestScheduler scheduler_;
   RpcService service_;
 };
 
 ShardHost::ShardHost(RpcServer& server, ClusterConnection& connection, ShardOptions options,
-                     FileOptions file_options)
-    : implementation_(std::make_unique<Implementation>(server, connection, options, file_options)) {}
+                     FileOptions file_options, TrashBudget& trash_budget)
+    : implementation_(
+          std::make_unique<Implementation>(server, connection, options, file_options, trash_budget)) {}
 
 ShardHost::~ShardHost() = default;
 

@@ -5,17 +5,18 @@
 #include "cluster/connection.h"
 #include "meta/files/file_options.h"
 #include "meta/shard_options.h"
+#include "meta/trash/trash_budget.h"
 #include "replica/transaction.h"
 #include "rpc/server.h"
 
 namespace ridge {
 
-// What the shards of one metadata thread share. It serves kSessionRoute. `server` and `connection` outlive
+// What the shards of one metadata thread share. It serves kSessionRoute. The referenced arguments outlive
 // it, and it outlives the services that it creates.
 class ShardHost {
  public:
-  ShardHost(RpcServer& server, ClusterConnection& connection, ShardOptions options = {},
-            FileOptions file_options = {});
+  ShardHost(RpcServer& server, ClusterConnection& connection, ShardOptions options, FileOptions file_options,
+            TrashBudget& trash_budget);
   ~ShardHost();
 
   // The LeaderServiceFactory of shards 1 to N. The service registers itself at get_route(shard id). Shard 1

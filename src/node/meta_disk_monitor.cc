@@ -8,6 +8,9 @@ namespace ridge {
 namespace {
 
 constexpr Duration kCheckInterval = 500ms;
+// With less free space, a TrashBudget may not last for kCheckInterval although the removals fit.
+constexpr uint64_t kAmpleFreeBytes = kGiB;
+constexpr Duration kShortCheckInterval = 50ms;
 // For a log segment, a flush and a compaction.
 constexpr uint64_t kWorkingBytesPerThread = 256 * kMiB;
 constexpr uint64_t kMaxWarningBytes = 16 * kGiB;
@@ -68,6 +71,19 @@ Task<> reclaim_store_space(KeyValueStore& store, std::string directory, uint32_t
     co_await store.reclaim_space();
     end_time = get_time();
     duration = end_time - start_time;
+  }
+}
+
+Task<> update_trash_budget(std::string directory, uint32_t thread_count, TrashBudget& budget) {
+  while (true) {
+    const Result<DiskSpace> space = co_await get_runtime().get_file_system().query_space(directory);
+    if (space) {
+      const uint64_t spare_bytes =
+          space->available_bytes - std::min(space->available_bytes, get_full_threshold(*space, thread_count));
+      // A byte of the trash is written to the log and to a table.
+      budget = {.disk_free_bytes = space->available_bytes, .growth_bytes = spare_bytes / 2 / thread_count};
+    }
+    co_await sleep_for(budget.disk_free_bytes < kAmpleFreeBytes ? kShortCheckInterval : kCheckInterval);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "layout/cluster_map.h"
+#include "meta/trash/trash_budget.h"
 #include "replica/store.h"
 #include "runtime/task_group.h"
 
@@ -27,6 +28,9 @@ class MetaDiskMonitor {
 
 // Whenever the disk of `directory` is short of space, frees that of the store's erased keys. Never returns.
 Task<> reclaim_store_space(KeyValueStore& store, std::string directory, uint32_t thread_count);
+
+// Repeatedly sets one thread's `budget` from the free space on the disk of `directory`. Never returns.
+Task<> update_trash_budget(std::string directory, uint32_t thread_count, TrashBudget& budget);
 
 // Opening a store and a log needs free space. So each thread has a file in `thread_directory` that it shrinks
 // only for that, and that no other program can therefore take while the node runs.

@@ -83,6 +83,7 @@ class MetaThread {
     tasks.spawn(store_result(watch_directory(options_, directory_, thread_index_), status, &finished));
     tasks.spawn(store_result(replica_host_->wait_for_failure(), disk_error, &finished));
     tasks.spawn(refill_start_reserve(get_thread_directory(options_, thread_index_), identity_.thread_count));
+    tasks.spawn(update_trash_budget(options_.data_directory, identity_.thread_count, trash_budget_));
     if (is_store_replaced) tasks.spawn(remove_damaged_store(options_, thread_index_));
     co_await finished.wait();
     while (!get_runtime().get_blocked_domains().empty()) co_await sleep_for(10ms);
@@ -130,7 +131,7 @@ class MetaThread {
       return thread_index_ == 0 ? std::vector{options_.data_directory} : std::vector<std::string>();
     });
     versions_->add_handlers(node_service);
-    shard_host_.emplace(server_, *connection_, options_.shard, options_.files);
+    shard_host_.emplace(server_, *connection_, options_.shard, options_.files, trash_budget_);
     connected_.set();
     TaskGroup tasks;
     tasks.spawn(follow_replica_lists());
@@ -346,6 +347,7 @@ class MetaThread {
   RevocationFile revocation_file_{get_thread_directory(options_, thread_index_) + "/revoked-keys"};
   std::optional<RevocationFollower> revocations_;
   std::optional<VersionFollower> versions_;
+  TrashBudget trash_budget_;
   std::optional<ShardHost> shard_host_;
   Event connected_;
   std::set<ShardId> served_shards_;

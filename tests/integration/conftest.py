@@ -28,9 +28,12 @@ def pytest_xdist_auto_num_workers(config: pytest.Config) -> int:
     return min(len(os.sched_getaffinity(0)) + 2, max_count)
 
 
-def start_nodes(cluster: Cluster, storage_count: int, meta_count: int, *options: Argument) -> Cluster:
+def start_nodes(
+    cluster: Cluster, storage_count: int, meta_count: int, *options: Argument, shard_count: int = 8
+) -> Cluster:
     cluster.run_local(
-        "up", "--storage", storage_count, "--meta", meta_count, "--meta-threads", 2, "--shards", 8, *options
+        "up", "--storage", storage_count, "--meta", meta_count, "--meta-threads", 2, "--shards", shard_count,
+        *options
     )
     return cluster
 
@@ -41,10 +44,11 @@ def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable
     with contextlib.ExitStack() as stack:
 
         def start(
-            *options: Argument, storage_count: int = 12, meta_count: int = 1, has_trash: bool = False
+            *options: Argument, storage_count: int = 12, meta_count: int = 1, shard_count: int = 8,
+            has_trash: bool = False
         ) -> Cluster:
             cluster = stack.enter_context(manage_cluster(tmp_path_factory.mktemp("cluster")))
-            start_nodes(cluster, storage_count, meta_count, *options)
+            start_nodes(cluster, storage_count, meta_count, *options, shard_count=shard_count)
             if not has_trash:  # Many of these tests expect a deletion to free space.
                 cluster.run("policy", "set", "ridge:/", "--trash", 0)
             return cluster

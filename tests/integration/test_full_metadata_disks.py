@@ -15,6 +15,24 @@ from test_trash import list_trash
 LINK_COUNT = 500
 
 
+@contextlib.contextmanager
+def restart_on_disk_image(cluster, tmp_path, size_bytes):
+    """Yields the directory of meta-0, which is the root of the image."""
+    cluster.run_local("kill", "meta-0")
+    disk = cluster.directory / "meta-0"
+    (disk / "reserve").unlink(missing_ok=True)
+    with move_to_disk_image(disk, tmp_path / "image", size_bytes):
+        cluster.run_local("start", "meta-0")
+        yield disk
+
+
+def limit_free_space(disk, free_fraction):
+    space = os.statvfs(disk)
+    filler_block_count = space.f_bavail - int(space.f_blocks * free_fraction)
+    with open(disk / "filler", "wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, filler_block_count * space.f_frsize)
+
+
 @pytest.mark.slow
 @requires_loop_devices
 @pytest.mark.parametrize("meta_count", [1, 3])
@@ -51,11 +69,7 @@ def test_deleting_files_frees_a_full_metadata_disk(start_cluster, tmp_path, meta
 @requires_loop_devices
 def test_filling_metadata_disk_purges_the_largest_share_of_the_trash(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=1, meta_count=1, has_trash=True)
-    cluster.run_local("kill", "meta-0")
-    disk = cluster.directory / "meta-0"
-    (disk / "reserve").unlink(missing_ok=True)
-    with move_to_disk_image(disk, tmp_path / "image", 400 << 20):
-        cluster.run_local("start", "meta-0")
+    with restart_on_disk_image(cluster, tmp_path, 400 << 20) as disk:
         path = cluster.mount() / "file"
         cluster.write_file("/small", b"results")
         cluster.run("rm", "ridge:/small")
@@ -68,10 +82,7 @@ def test_filling_metadata_disk_purges_the_largest_share_of_the_trash(start_clust
         assert len(list_trash(cluster, "ridge:/file")) == 24
         cluster.run_local("kill", "meta-0")
         cluster.run_local("start", "meta-0")
-        space = os.statvfs(disk)
-        filler_bytes = (space.f_bavail - space.f_blocks * 3 // 8) * space.f_frsize
-        with open(disk / "filler", "wb") as filler:
-            os.posix_fallocate(filler.fileno(), 0, filler_bytes)
+        limit_free_space(disk, free_fraction=3 / 8)
         wait_until(lambda: len(list_trash(cluster, "ridge:/file")) <= 4, "the largest share is purged")
         cluster.run("trash", "restore", "ridge:/small")
         assert cluster.read_file("/small") == b"results"
@@ -84,14 +95,8 @@ def test_removal_on_a_full_metadata_disk_can_be_restored(start_cluster, tmp_path
         cluster.run("mkdir", "-p", f"ridge:/{os.path.dirname(name)}")
         cluster.write_file(f"/{name}", b"results")
     cluster.run("policy", "set", "ridge:/expiring", "--trash", "3s")
-    cluster.run_local("kill", "meta-0")
-    disk = cluster.directory / "meta-0"
-    (disk / "reserve").unlink(missing_ok=True)
-    with move_to_disk_image(disk, tmp_path / "image", 400 << 20):
-        cluster.run_local("start", "meta-0")
-        space = os.statvfs(disk)
-        with open(disk / "filler", "wb") as filler:
-            os.posix_fallocate(filler.fileno(), 0, (space.f_bavail - space.f_blocks // 16) * space.f_frsize)
+    with restart_on_disk_image(cluster, tmp_path, 400 << 20) as disk:
+        limit_free_space(disk, free_fraction=1 / 16)
         wait_until(lambda: cluster.get_status()["full_meta_nodes"], "the disk is full")
         cluster.run("rm", "ridge:/kept", "ridge:/expiring/file")
         wait_until(lambda: not list_trash(cluster, "ridge:/expiring"), "the purger has run")
@@ -105,22 +110,33 @@ def test_removal_on_a_full_metadata_disk_can_be_restored(start_cluster, tmp_path
 @requires_loop_devices
 def test_large_removal_on_a_full_metadata_disk_skips_the_trash(start_cluster, tmp_path):
     cluster = start_cluster(storage_count=1, meta_count=1, has_trash=True)
-    cluster.run_local("kill", "meta-0")
-    disk = cluster.directory / "meta-0"
-    (disk / "reserve").unlink(missing_ok=True)
-    with move_to_disk_image(disk, tmp_path / "image", 400 << 20):
-        cluster.run_local("start", "meta-0")
+    with restart_on_disk_image(cluster, tmp_path, 400 << 20) as disk:
         (tmp_path / "links").mkdir()
         for index in range(1200):
             (tmp_path / "links" / str(index)).symlink_to("x" * 4000)
         cluster.run("cp", "-r", tmp_path / "links", "ridge:/links")
-        space = os.statvfs(disk)
-        with open(disk / "filler", "wb") as filler:
-            os.posix_fallocate(filler.fileno(), 0, (space.f_bavail - space.f_blocks // 8) * space.f_frsize)
+        limit_free_space(disk, free_fraction=1 / 8)
         wait_until(lambda: cluster.get_status()["full_meta_nodes"], "the disk is full")
         cluster.run("rm", "-r", "ridge:/links")
         # All links are on the shard of their directory, which accepts 1 MiB of them.
         assert 0 < len(list_trash(cluster, "ridge:/")) <= (1 << 20) // 4000
+
+
+@requires_loop_devices
+def test_trash_of_many_shards_fits_a_small_full_metadata_disk(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1, shard_count=64, has_trash=True)
+    (tmp_path / "links").mkdir()
+    for index in range(200):
+        (tmp_path / "links" / str(index)).symlink_to("x" * 4000)
+    cluster.run("mkdir", "ridge:/data")
+    for index in range(64):
+        cluster.run("cp", "-r", tmp_path / "links", f"ridge:/data/{index}")
+    with restart_on_disk_image(cluster, tmp_path, 400 << 20) as disk:
+        limit_free_space(disk, free_fraction=1 / 16)
+        wait_until(lambda: cluster.get_status()["full_meta_nodes"], "the disk is full")
+        cluster.run("rm", "-r", "ridge:/data")
+        # The trash takes an eighth of the free bytes. The disk counts as full only below 100 MiB of them.
+        assert 0 < len(list_trash(cluster, "ridge:/")) <= (16 << 20) // 4000
 
 
 def fill_disk(disk):
@@ -185,11 +201,7 @@ def test_files_open_on_a_full_metadata_disk(start_cluster, tmp_path):
     for name in names:
         (source_directory / name).write_text(name)
     cluster.run("cp", "-r", source_directory, "ridge:/data")
-    cluster.run_local("kill", "meta-0")
-    disk = cluster.directory / "meta-0"
-    (disk / "reserve").unlink(missing_ok=True)
-    with move_to_disk_image(disk, tmp_path / "image", 64 << 20), ThreadPoolExecutor(1) as executor:
-        cluster.run_local("start", "meta-0")
+    with restart_on_disk_image(cluster, tmp_path, 64 << 20) as disk, ThreadPoolExecutor(1) as executor:
         directory = cluster.mount() / "data"
         try:
             for name in names:

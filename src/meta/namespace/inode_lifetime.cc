@@ -69,8 +69,8 @@ Task<> end_retained_charges(Shard& shard, const InodeLifetime& lifetime, std::ve
 
 }  // namespace
 
-InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_locks)
-    : shard_(shard), files_(files), file_locks_(file_locks) {
+InodeLifetime::InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_locks, TrashBudget& trash_budget)
+    : shard_(shard), files_(files), file_locks_(file_locks), trash_(shard, files, *this, trash_budget) {
   {
     const BackgroundTransaction transaction(shard_.get_leadership());
     may_lack_links_ = transaction->get(make_key(KeyPrefix::kUnresolvedOverride)).has_value() &&

@@ -30,7 +30,7 @@ class FileStore;
 // EntryRepairer has found them all, every inode but a directory stays an orphan when it loses its last link.
 class InodeLifetime {
  public:
-  InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_locks);
+  InodeLifetime(Shard& shard, FileStore& files, FileLocks& file_locks, TrashBudget& trash_budget);
 
   // Call it before record_open(), in the same transaction.
   Status register_session(RequestContext& context);
@@ -94,7 +94,7 @@ class InodeLifetime {
   Shard& shard_;
   FileStore& files_;
   FileLocks& file_locks_;
-  TrashTable trash_{shard_, files_, *this};
+  TrashTable trash_;
   TimePoint start_time_ = get_time();
   bool may_lack_links_ = false;  // From an override until confirm_links().
   absl::flat_hash_map<SessionId, absl::flat_hash_map<InodeId, TimePoint>> open_times_;

@@ -47,14 +47,14 @@ void add_operation(RpcService& service, Namespace& services, BarrierHandler<Requ
 
 }  // namespace
 
-Namespace::Namespace(Shard& owning_shard, FileStore& file_store)
+Namespace::Namespace(Shard& owning_shard, FileStore& file_store, TrashBudget& trash_budget)
     : shard(owning_shard),
       files(file_store),
       shard_count(shard.get_map().get_shard_count()),
       router(shard_count),
       allocator(shard),
       file_locks(shard),
-      lifetime(shard, files, file_locks),
+      lifetime(shard, files, file_locks, trash_budget),
       coordinator(*this),
       partitioner(shard, coordinator, name_reservations),
       participant(*this) {

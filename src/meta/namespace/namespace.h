@@ -21,7 +21,7 @@ namespace ridge {
 // The parts of one shard's namespace, for one term. The request handlers in operations.h work on it.
 struct Namespace final : InodeCreator {
   // The arguments outlive it. Construct it outside any transaction.
-  Namespace(Shard& owning_shard, FileStore& file_store);
+  Namespace(Shard& owning_shard, FileStore& file_store, TrashBudget& trash_budget);
 
   void add_handlers(RpcService& service);
 

@@ -13,9 +13,14 @@ namespace {
 constexpr uint64_t kProtectedShareBytes = 4 * kMiB;
 // A full disk keeps this much of a shard's trash: about 2,000 names.
 constexpr uint64_t kProtectedTotalBytes = kMiB;
-// Above that total, only a share up to this size grows on a full disk: about 128 names. A removal into the
-// trash needs space, and a disk without free bytes cannot compact.
-constexpr uint64_t kFullDiskShareBytes = 64 * kKiB;
+// A removal into the trash needs space, and a disk without free bytes cannot compact. So on a full disk, the
+// trash of all shards grows only to the free bytes divided by this, and each to kProtectedTotalBytes.
+constexpr uint64_t kFreeBytesDivisor = 8;
+// Above a shard's limit, a share still grows to that limit divided by this: at most about 128 names.
+constexpr uint64_t kShareDivisor = 16;
+// The target of a symbolic link. Larger byte counts are mostly of extended attributes and chunk records,
+// which a removal does not write again.
+constexpr uint64_t kMaxRewrittenBytes = 4 * kKiB;
 
 struct TrashShareRecord {
   uint64_t byte_count = 0;
@@ -32,7 +37,7 @@ bool is_disk_filling(const Shard& shard) {
 
 }  // namespace
 
-TrashShares::TrashShares(Shard& shard) : shard_(shard) {
+TrashShares::TrashShares(Shard& shard, TrashBudget& budget) : shard_(shard), budget_(budget) {
   scan_prefix(*BackgroundTransaction(shard_.get_leadership()), make_share_prefix(),
               [this](std::string_view key, std::string_view value) {
                 total_bytes_ += byte_counts_[take_key_component<uint32_t>(key)] =
@@ -46,6 +51,7 @@ uint64_t TrashShares::add_bytes(uint32_t user_id, uint64_t byte_count) {
     return 0;
   byte_counts_[user_id] += byte_count;
   total_bytes_ += byte_count;
+  budget_.growth_bytes -= std::min({budget_.growth_bytes, byte_count, kMaxRewrittenBytes});
   dirty_user_ids_.insert(user_id);
   return byte_count;
 }
@@ -74,11 +80,16 @@ std::optional<uint64_t> TrashShares::find_trim_target() const {
 }
 
 bool TrashShares::has_room(uint32_t user_id, bool is_disk_full) const {
+  is_disk_full |= budget_.growth_bytes == 0;
   // Without shares, nothing would bound the growth.
   if (is_disk_full && !is_feature_enabled(Feature::kFormatVersion6, shard_.get_map().format_version))
     return false;
   const uint64_t byte_count = get_bytes(user_id);
-  if (is_disk_full) return is_total_protected() || byte_count <= kFullDiskShareBytes;
+  if (is_disk_full) {
+    const uint64_t limit_bytes = std::min(kProtectedTotalBytes, budget_.disk_free_bytes / kFreeBytesDivisor /
+                                                                    shard_.get_map().get_shard_count());
+    return total_bytes_ <= limit_bytes || byte_count <= limit_bytes / kShareDivisor;
+  }
   return byte_count <= 2 * kProtectedShareBytes || byte_count <= find_trim_target().value_or(UINT64_MAX);
 }
 

@@ -158,8 +158,8 @@ uint64_t get_trash_limit(const ClusterMap& map, PoolId pool_id) {
   return capacity_bytes / kPoolShareDivisor;
 }
 
-TrashTable::TrashTable(Shard& shard, FileStore& files, InodeLifetime& lifetime)
-    : shard_(shard), files_(files), lifetime_(lifetime) {
+TrashTable::TrashTable(Shard& shard, FileStore& files, InodeLifetime& lifetime, TrashBudget& budget)
+    : shard_(shard), files_(files), lifetime_(lifetime), shares_(shard, budget) {
   const auto totals =
       load_record<TrashTotalsRecord>(*BackgroundTransaction(shard_.get_leadership()), make_totals_key());
   if (totals) {

@@ -49,7 +49,7 @@ uint64_t get_trash_limit(const ClusterMap& map, PoolId pool_id);
 class TrashTable {
  public:
   // The arguments outlive it. Construct it outside any transaction.
-  TrashTable(Shard& shard, FileStore& files, InodeLifetime& lifetime);
+  TrashTable(Shard& shard, FileStore& files, InodeLifetime& lifetime, TrashBudget& budget);
 
   // Records for good that some shard may have entries. From then on each removed directory needs an entry,
   // whatever its retention, because it may be the only path to others.
@@ -129,7 +129,7 @@ class TrashTable {
   FileStore& files_;
   InodeLifetime& lifetime_;
   absl::btree_map<PoolId, uint64_t> stored_bytes_;  // Has no zeros.
-  TrashShares shares_{shard_};
+  TrashShares shares_;
   RetentionClock retention_clock_;
   WallTime stored_retention_time_;
   WallTime last_removal_time_;
