@@ -64,6 +64,7 @@ class RawFile(io.RawIOBase):
     # modules and the builtins. So the methods that it calls use only attributes.
     _get_process_id = staticmethod(os.getpid)
     _base_class = io.RawIOBase
+    _map = map
     _SEEK_SET, _SEEK_CUR, _SEEK_END = os.SEEK_SET, os.SEEK_CUR, os.SEEK_END
 
     def __init__(self, fs: RidgeFileSystem, path: str, mode: str, autocommit: bool = True) -> None:
@@ -193,7 +194,9 @@ class RawFile(io.RawIOBase):
     def write(self, data: ReadableBuffer, /) -> int:
         # An append leaves the position at its end. The size is read first, so that no error follows a write.
         offset = self.size if self._is_appending else self._position
-        size = self._file.write(data, offset)
+        # CPython runs signal handlers after a call, but not after an unpacking. After a handler's exception,
+        # a buffer would write `data` again.
+        [size] = self._map(self._file.write, [data], [offset])
         if size > 0:
             self._position = offset + size
         return size

@@ -150,6 +150,26 @@ fs.pipe("/other", b"contents")
     assert cluster.read_file("/file") == b"contents"
 
 
+def test_interrupted_flush_appends_its_bytes_once(shared_cluster, store_directory):
+    program = """
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+for index in range(50):
+    path, record_count = f"{sys.argv[1]}/{index}", 0
+    try:
+        with fs.open(path, "ab") as file:
+            file.write(b"0 ")
+            signal.setitimer(signal.ITIMER_REAL, 0.01)
+            while True:
+                file.flush()
+                record_count += 1
+                file.write(b"%d " % record_count)
+    except KeyboardInterrupt:
+        records = [int(record) for record in fs.cat_file(path).split()]
+    assert records == list(range(len(records))) and len(records) >= record_count, records[-3:]
+"""
+    assert start_python(shared_cluster, program, store_directory).wait(COMMAND_TIMEOUT_S) == 0
+
+
 def test_forked_child_reads_a_file_that_a_thread_was_reading(shared_cluster, store_directory):
     program = """
 file, is_reading, has_forked = fs.open(sys.argv[1]), threading.Event(), threading.Event()
