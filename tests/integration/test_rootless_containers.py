@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from harness import COMMAND_TIMEOUT_S, make_command
+from known_issues import check_outcome, mark_known_issue
 from user_host import USER_ID, mount_for_users
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as other users")
@@ -44,3 +45,22 @@ def test_mount_in_a_user_namespace_serves_its_user_or_refuses(start_cluster, tmp
     errors = (tmp_path / "errors").read_text()
     assert result.returncode == (9 if unmapped_id else 0), errors
     assert unmapped_id is None or f"the key acts as {unmapped_id}," in errors
+
+
+@requires_root
+@pytest.mark.parametrize("named_user_id", [
+    0, pytest.param(4444, marks=mark_known_issue("Linux refuses an ACL with an unmapped id"))])
+def test_mount_in_a_user_namespace_reads_a_file_with_an_acl(start_cluster, tmp_path, named_user_id):
+    with mount_for_users(start_cluster(storage_count=2, has_trash=True)) as host:
+        path = host.root / "file"
+        path.write_text("contents")
+        path.chmod(0o644)
+        os.chown(path, 1001, 1001)
+        subprocess.run(["setfacl", "-m", f"u:{named_user_id}:r", path], check=True)
+        host.create_key(tmp_path / "key", "--role", "user", "--uid", 0, "--gid", 0)
+    (tmp_path / "mount").mkdir()
+    script = '"$@" || exit 9; cat mount/file; umount -l mount'
+    result = subprocess.run(["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh",
+                             *make_command("mount", "--config", "key", "-o", "ro", "mount")], cwd=tmp_path,
+                            timeout=COMMAND_TIMEOUT_S, stdout=subprocess.PIPE, check=True)
+    check_outcome(result.stdout, b"contents")
