@@ -69,8 +69,9 @@ def get_key_kind(shard_id: int, key: bytes) -> str:
     text = key.decode("latin-1")
     if text[0] == "\xff":
         return text
+    is_audit_share = text[:2] in ("us", "ub")
     if shard_id == 0:
-        return f"root:{text[0]}"
+        return f"root:{text[:2] if is_audit_share else text[0]}"
     if text[:2] == "tl" and len(key) > 10:
         return "tl:inode"
     if text[:2] == "tS" and len(key) > 2:
@@ -79,7 +80,7 @@ def get_key_kind(shard_id: int, key: bytes) -> str:
         return "tD:alias"
     if text[:2] == "u\x01":
         return "u:user"
-    return text[:2] if text[0] in "tnH" else text[0]
+    return text[:2] if text[0] in "tnH" or is_audit_share else text[0]
 
 
 class LogReader:

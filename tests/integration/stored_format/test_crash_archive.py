@@ -15,7 +15,9 @@ from stored_files import describe_tree
 from test_stored_format import extract_cluster
 
 
-def select_scenarios(*names: str, releases: tuple[str, ...] = ("0.4.0", "0.5.0")) -> pytest.MarkDecorator:
+def select_scenarios(
+    *names: str, releases: tuple[str, ...] = ("0.4.0", "0.5.0", "0.6.0")
+) -> pytest.MarkDecorator:
     scenarios = [(release, name) for release in releases for name in names]
     return pytest.mark.parametrize("cluster", scenarios, indirect=True, ids="-".join)
 
@@ -127,7 +129,7 @@ def test_override_is_completed(cluster: Cluster) -> None:
     check_cluster(cluster)
 
 
-@select_scenarios("displacement", releases=("0.5.0",))
+@select_scenarios("displacement", releases=("0.5.0", "0.6.0"))
 def test_displaced_blob_returns_to_its_pool(cluster: Cluster) -> None:
     recover_cluster(cluster)
     wait_until(lambda: "storage-3" not in list_servers(cluster, "/stable/displaced"), "the blob has returned")
@@ -135,7 +137,7 @@ def test_displaced_blob_returns_to_its_pool(cluster: Cluster) -> None:
     check_cluster(cluster)
 
 
-@select_scenarios("tree_job", releases=("0.5.0",))
+@select_scenarios("tree_job", releases=("0.5.0", "0.6.0"))
 def test_tree_job_stays_stopped_and_can_be_repeated(cluster: Cluster) -> None:
     mount_point = recover_cluster(cluster)
     (mount_point / "tree/later").touch()
@@ -147,7 +149,7 @@ def test_tree_job_stays_stopped_and_can_be_repeated(cluster: Cluster) -> None:
     check_cluster(cluster)
 
 
-@select_scenarios("quota_count", releases=("0.5.0",))
+@select_scenarios("quota_count", releases=("0.5.0", "0.6.0"))
 def test_moved_tree_is_counted(cluster: Cluster) -> None:
     mount_point = recover_cluster(cluster)
     assert len(list(mount_point.glob("limited/**/*"))) == 17
@@ -155,7 +157,7 @@ def test_moved_tree_is_counted(cluster: Cluster) -> None:
     check_cluster(cluster)
 
 
-@select_scenarios("lifecycle", releases=("0.5.0",))
+@select_scenarios("lifecycle", releases=("0.5.0", "0.6.0"))
 def test_lifecycle_walk_is_completed(cluster: Cluster) -> None:
     recover_cluster(cluster)
     for path in (f"/tree/{index}/file" for index in range(8)):
@@ -163,7 +165,7 @@ def test_lifecycle_walk_is_completed(cluster: Cluster) -> None:
     check_cluster(cluster)
 
 
-@select_scenarios("restore", releases=("0.5.0",))
+@select_scenarios("restore", releases=("0.5.0", "0.6.0"))
 def test_restored_node_starts_an_incarnation(cluster: Cluster) -> None:
     recover_cluster(cluster)
     reader = LogReader(cluster.directory)
@@ -172,7 +174,7 @@ def test_restored_node_starts_an_incarnation(cluster: Cluster) -> None:
     check_cluster(cluster)
 
 
-@select_scenarios("damaged_blob", releases=("0.5.0",))
+@select_scenarios("damaged_blob", releases=("0.5.0", "0.6.0"))
 def test_damaged_blob_is_repaired(cluster: Cluster) -> None:
     recover_cluster(cluster)
     check_cluster(cluster)
@@ -181,7 +183,7 @@ def test_damaged_blob_is_repaired(cluster: Cluster) -> None:
         assert result.stdout == b"corrupt blob"
 
 
-@select_scenarios("damaged_log", "damaged_store", releases=("0.5.0",))
+@select_scenarios("damaged_log", "damaged_store", releases=("0.5.0", "0.6.0"))
 def test_all_metadata_nodes_recover(cluster: Cluster) -> None:
     recover_cluster(cluster)
     cluster.run("metadata", "wait")
@@ -190,7 +192,7 @@ def test_all_metadata_nodes_recover(cluster: Cluster) -> None:
     check_cluster(cluster)
 
 
-@select_scenarios("failed_save", releases=("0.5.0",))
+@select_scenarios("failed_save", releases=("0.5.0", "0.6.0"))
 def test_flagged_file_stays_listed_until_it_is_dismissed(cluster: Cluster) -> None:
     recover_cluster(cluster)
     [row] = cluster.run_json("lost", "list")

@@ -10,7 +10,7 @@ import pytest
 from harness import SOURCE_DIRECTORY
 from metadata_log import LogReader, get_key_kind, parse_write_list
 
-ARCHIVE_NAMES = ("0.5.0", "0.5.0-crashes")
+ARCHIVE_NAMES = ("0.6.0", "0.6.0-crashes")
 # The forms of key that share a prefix with another form, and have no constant in the source.
 KEY_VARIANTS = {"Hf", "tD:alias", "tS:directory", "tl:inode", "u:user"}
 EXEMPT_KEY_KINDS = {
@@ -18,14 +18,8 @@ EXEMPT_KEY_KINDS = {
     "R": "only format version 4 wrote the save log, and 0.4.0-crashes has it",
     "U": "as R",
     "V": "as R",
-    "tB": "it exists only above format version 5",
-    "root:b": "as tB",
     "\xffrestore": "it is only in a compressed RocksDB table, which this test cannot read. "
                    "The scenario `restore` has it, and test_restored_node_starts_an_incarnation opens that",
-}
-EXEMPT_FILE_KINDS = {
-    "meta-*/format-N": "it exists only above format version 5",
-    "storage-*/target-*/format-N": "it exists only above format version 5",
 }
 FILE_NAME_PATTERNS = {"thread-I": "thread-*", "XXXXXXXX": "*", "format-N": "format-*", "/$": "/*"}
 BACKUP_FRAME_HEADER = struct.Struct(">II4x")
@@ -50,7 +44,8 @@ def list_enum_characters(enum_name: str) -> set[str]:
 def list_declared_key_kinds() -> set[str]:
     """Returns them in the form of `get_key_kind`."""
     prefix_pattern = r"""constexpr char k\w*Key\w*(?:\[\])? = ['"](.)['"]"""
-    audit_prefixes = set(find_in_files(prefix_pattern, "src/audit/*.*"))
+    audit_prefixes = {value if value == "u" else f"u{value}"
+                      for value in find_in_files(prefix_pattern, "src/audit/*.*")}
     root_prefixes = set(find_in_files(prefix_pattern, "src/root/*.*"))
     return ((list_enum_characters("KeyPrefix") - {"t"}) | list_enum_characters("FileKey") | audit_prefixes
             | {f"t{value}" for value in list_enum_characters("ExtendedKey")}
@@ -110,7 +105,7 @@ def test_archives_have_every_kind_of_key(archive_directory: Path) -> None:
 def test_archives_have_every_kind_of_file(archive_directory: Path) -> None:
     documented_kinds = list_documented_file_kinds()
     paths_by_kind = {kind: set(archive_directory.glob(make_glob_pattern(kind))) for kind in documented_kinds}
-    assert {kind for kind, paths in paths_by_kind.items() if not paths} == EXEMPT_FILE_KINDS.keys()
+    assert [kind for kind, paths in paths_by_kind.items() if not paths] == []
     stored_files = {path for pattern in ("meta-*/*", "meta-*/thread-*/*", "storage-*/target-*/*")
                     for path in archive_directory.glob(f"**/{pattern}")
                     if path.is_file() and path.suffix != ".tmp"}

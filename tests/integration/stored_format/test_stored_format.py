@@ -50,7 +50,7 @@ def extract_cluster(archive_name: str, directory: Path, member: str = ".") -> It
     shutil.rmtree(directory)
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
 def cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
     with extract_cluster(request.param, tmp_path / "cluster") as opened_cluster:
         opened_cluster.run_local("up")
@@ -96,13 +96,13 @@ def test_files_and_layouts_are_unchanged_and_resync(cluster: Cluster) -> None:
         cluster.run_local("start", server)
 
 
-@pytest.mark.parametrize("cluster", ["0.3.0", "0.4.0", "0.5.0"], indirect=True)
+@pytest.mark.parametrize("cluster", ["0.3.0", "0.4.0", "0.5.0", "0.6.0"], indirect=True)
 def test_quota_is_unchanged(cluster: Cluster) -> None:
     [quota] = cluster.run_json("quota", "list")
     assert quota["file_count"] == 50
 
 
-@pytest.mark.parametrize("cluster", ["0.5.0"], indirect=True)
+@pytest.mark.parametrize("cluster", ["0.5.0", "0.6.0"], indirect=True)
 def test_owner_quota_limit_and_trash_are_unchanged(cluster: Cluster) -> None:
     [quota] = cluster.run_json("quota", "get", "--user", 1001)
     assert (quota["file_count"], quota["file_limit"]) == (1, 10)
@@ -115,7 +115,7 @@ def test_owner_quota_limit_and_trash_are_unchanged(cluster: Cluster) -> None:
     assert cluster.read_file("/removed/file") == cluster.read_file("/aliased/trashed") == b"trashed\n" * 375
 
 
-@pytest.mark.parametrize("cluster", ["0.5.0"], indirect=True)
+@pytest.mark.parametrize("cluster", ["0.5.0", "0.6.0"], indirect=True)
 def test_pools_rules_maintenance_and_keys_are_unchanged(cluster: Cluster) -> None:
     assert [row["name"] for row in cluster.run_json("maintenance", "list")] == ["storage-6"]
     fields = ("convert_after_s", "pool", "expire_after_s", "converted_file_count", "unconverted_file_count")
@@ -199,7 +199,7 @@ def test_backup_is_restored_after_resync(
     cluster.run("repair", "wait", "--timeout", "2m")
     assert describe_tree(cluster.mount()) == json.loads((cluster.directory / "manifest.json").read_text())
     result = cluster.run("backup", "diff", cluster.directory / "backup", "--disks-are-current")
-    is_root_logged = request.node.callspec.params["cluster"] == "0.5.0"
+    is_root_logged = request.node.callspec.params["cluster"] in ("0.5.0", "0.6.0")
     assert result.stdout == (b"" if is_root_logged else b"permissions ridge:/\n")
     cluster.run("fsck")
 

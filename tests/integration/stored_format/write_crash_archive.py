@@ -39,10 +39,11 @@ class Scenario:
         self.cluster = Cluster(DIRECTORY / name)
         self._process_ids: list[int] = []
 
-    def start_cluster(self, storage_count: int = 3, meta_count: int = 1, pools: tuple[str, ...] = ()) -> None:
+    def start_cluster(self, storage_count: int = 3, meta_count: int = 1, pools: tuple[str, ...] = (),
+                      capacity: str = "256M") -> None:
         servers = [f"--pool={pool}" for pool in pools] or [f"--storage={storage_count}"]
         self.cluster.run_local("up", *servers, "--meta", meta_count, "--meta-threads", 1,
-                               "--shards", 2, "--capacity", "256M", "--failure-delay", "1h")
+                               "--shards", 2, "--capacity", capacity, "--failure-delay", "1h")
         self.root = self.mount()
         self.stable = self.root / "stable"
         self.stable.mkdir()
@@ -254,12 +255,12 @@ def write_override(scenario: Scenario) -> None:
 
 
 def write_failed_save(scenario: Scenario) -> None:
-    """An append over a quota, whose failure no call has reported."""
-    scenario.start_cluster()
+    """An append that no target has room for, whose failure no call has reported."""
+    scenario.start_cluster(capacity="8M")
     (scenario.root / "limited").mkdir()
     (scenario.root / "limited/log").write_text("saved")
-    scenario.cluster.run("quota", "set", "ridge:/limited", "--bytes", "1M")
-    subprocess.run(["bash", "-c", "printf %02000000d 0 >>limited/log"], cwd=scenario.root)
+    program = f"import os; os.write(os.open('log', os.O_WRONLY | os.O_APPEND), bytes({CHUNK_SIZE - 4096}))"
+    subprocess.run([sys.executable, "-c", program], cwd=scenario.root / "limited", check=True)
     wait_until(lambda: scenario.cluster.run("lost", "list", exit_code=None).stdout, "the file is listed")
     scenario.write_manifest()
     scenario.crash_with_keys("A nf")
