@@ -449,8 +449,8 @@ Task<Status> handle_lookup(Request& request, Link link, LeasedNames leased_names
   context.owners.record_lookup(request.get_thread_id());
   WalkTracker::LookupPlan plan =
       context.walks.begin_lookup({request.get_thread_id(), request.get_node_id()}, link);
-  // The kernel's retry uses no memory.
-  if (plan.call != nullptr) context.retries.erase(request.get_thread_id());
+  // The kernel's retry uses no memory during kRetryTime. A slower one must still take no reserved id.
+  if (plan.call != nullptr && request.is_retry()) context.retries.erase(request.get_thread_id());
   if (plan.is_absent) co_return make_not_found_error(link.name);
   if (plan.file_id) {
     context.directory_nodes.remove_link({request.get_node_id(), link.name});

@@ -3,9 +3,11 @@
 import contextlib
 import ctypes
 import errno
+import itertools
 import os
 import struct
 import threading
+import time
 import uuid
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -14,8 +16,8 @@ from pathlib import Path
 import pytest
 from harness import Cluster, wait_until
 from kernel_reads import is_io_uring_available, run_io_uring_request
-from mount_support import (PYTHON, Directories, expect_error, libc, open_descriptor, requires_root,
-                           run_program)
+from mount_support import (PYTHON, Directories, expect_error, libc, open_descriptor, pause_processes,
+                           requires_root, run_program)
 
 CREATE_FLAGS = os.O_WRONLY | os.O_CREAT
 SYS_OPENAT2 = 437
@@ -183,3 +185,28 @@ except OSError as error:
             output = run_program(PYTHON, "-Sc", script, index, cwd=directory, user=65534)
             assert int(output) == expected_result
             assert (directory / str(index)).exists() == (expected_result > 0)
+
+
+@pytest.mark.slow
+def test_create_with_leases_waits_for_the_shard_of_an_ancestor(start_cluster: Callable[..., Cluster]) -> None:
+    """Two paused nodes of four stop some shards, and make others fail over. Those refuse a path through the
+    former, and no longer know their reserved ids when the kernel's retry arrives."""
+    cluster = start_cluster(storage_count=1, meta_count=4)
+    root = cluster.mount("-o", "leases")
+    meta_pids = [cluster.list_nodes()[f"meta-{index}"]["pid"] for index in range(3)]
+    leaf_directories = [root / f"{index}/a/b/c/d" for index in range(16)]
+    for directory in leaf_directories:
+        directory.mkdir(parents=True)
+    for round_index, paused_pids in enumerate(itertools.combinations(meta_pids, 2)):
+        cluster.run("metadata", "wait")
+        for directory in leaf_directories:
+            create_concurrently(directory)
+        with ThreadPoolExecutor(len(leaf_directories)) as pool:
+            creates = []
+            with pause_processes(*paused_pids):
+                time.sleep(2)
+                for directory in leaf_directories:
+                    creates.append(pool.submit((directory / f"file-{round_index}").touch, exist_ok=False))
+                    time.sleep(0.5)  # The mount stays idle, and so assumes the path.
+                time.sleep(4)  # Longer than the refusal and kRetryTime.
+            assert [create.exception() for create in creates if create.exception()] == []
