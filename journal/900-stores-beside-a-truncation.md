@@ -20,5 +20,4 @@ A notification for each page would end the first case, but needs a thread for ea
 Linux does not make either case unavoidable. A lease on the removed range, held until the kernel has applied the reply, would delay the extension and end both.
 But the answer to its recall would wait for other mounts' invalidations, which range leases must not do. It was not tried.
 
-**Open cost**, found by a model-run test. With 100 concurrent truncations of dirty mapped files beside a paused reader, 64 helper threads block on pages, probably in `drop_truncated_pages`.
-A `pwrite` to an unrelated mapped file then takes 2.5 s instead of 0.01 s. No byte was wrong.
+**Cost.** A drop can block a thread until its truncation's reply. [At most 64 run at a time](bugs/truncations-use-all-notification-threads.md), and later ones wait, which also leaves their pages writable.

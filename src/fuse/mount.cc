@@ -56,7 +56,7 @@ constexpr auto kFuseOptions =
                                      "noatime", "sync", "async", "dirsync"});
 
 constexpr Duration kInheritanceTimeout = 2s;
-constexpr size_t kMaxNotificationThreadCount = 64;
+constexpr size_t kMaxNotificationThreadCount = 128;
 constexpr size_t kMaxRefreshThreadCount = 16;
 constexpr size_t kMaxLockThreadCount = 2;
 // The jobs of these pools wait for the event loop.

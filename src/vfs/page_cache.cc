@@ -451,6 +451,7 @@ void PageCache::drop_truncated_pages(InodeId inode_id, uint64_t size) {
 }
 
 Task<> PageCache::run_range_drop(InodeId inode_id, std::shared_ptr<CachedPages> file, ByteRange range) {
+  const Semaphore::Permit permit = co_await truncation_drop_limit_.acquire();
   co_await drop_unlocked_pages(inode_id, *file, range);
 }
 

@@ -185,6 +185,9 @@ class PageCache final : private ExternalCache {
   absl::btree_set<InodeId> mapped_inode_ids_;
   ForcedSizeTracker forced_sizes_{refresher_, inspector_};
   ContentLeases leases_;
+  // Such a drop can block a thread of HelperPool::kNotification until its truncation's reply. This is half
+  // of those threads.
+  Semaphore truncation_drop_limit_{64};
   TaskGroup tasks_;
 };
 

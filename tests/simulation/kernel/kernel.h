@@ -27,7 +27,7 @@ class Kernel {
   bool is_create_refused = false;  // The mount has answered a create with ENOSYS.
   // For the helper threads of the mount, with the sizes of its pools.
   Semaphore refresh_threads{16};
-  Semaphore notification_threads{64};
+  Semaphore notification_threads{128};
 
  private:
   Task<> run_tasks();
