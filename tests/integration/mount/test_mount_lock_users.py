@@ -47,6 +47,12 @@ def open_as_user(directory_descriptor: int, name: str, flags: int) -> Iterator[i
         os.close(descriptor)
 
 
+def start_as_other_user(script: str, working_directory: Path) -> subprocess.Popen[bytes]:
+    """Runs `script` as OTHER_USER_ID, with unbuffered pipes for stdin and stderr."""
+    return subprocess.Popen([PYTHON, "-Ic", script], user=OTHER_USER_ID, cwd=working_directory, bufsize=0,
+                            stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+
+
 def write_under_lock(directory: Path, descriptor: int, data: bytes) -> None:
     """Locks as root, and writes `data` as USER_ID."""
     with open_descriptor(directory / "lock", os.O_RDONLY) as lock:
@@ -116,8 +122,7 @@ def test_unlock_of_a_user_saves_writes_of_a_child_with_a_third_uid(
         directories: tuple[Path, Path], directory_descriptor: int) -> None:
     script = ("import os; input(); os.write(os.open('data', os.O_WRONLY), b'new');"
               "os.write(2, b'\\n'); input()")
-    with (subprocess.Popen([PYTHON, "-Ic", script], user=OTHER_USER_ID, cwd=directories[0], bufsize=0,
-                           stdin=subprocess.PIPE, stderr=subprocess.PIPE) as child,
+    with (start_as_other_user(script, directories[0]) as child,
           open_as_user(directory_descriptor, "lock", os.O_RDONLY) as lock):
         assert child.stdin is not None and child.stderr is not None
         with switch_effective_user():
@@ -132,8 +137,7 @@ def test_unlock_of_a_user_saves_stores_into_an_earlier_mapping_of_a_child(
         directories: tuple[Path, Path], directory_descriptor: int) -> None:
     script = ("import mmap, os; mapping = mmap.mmap(os.open('data', os.O_RDWR), 3); mapping[0];"
               "os.write(2, b'\\n'); input(); mapping[:] = b'new'; os.write(2, b'\\n'); input()")
-    with (subprocess.Popen([PYTHON, "-Ic", script], user=OTHER_USER_ID, cwd=directories[0], bufsize=0,
-                           stdin=subprocess.PIPE, stderr=subprocess.PIPE) as child,
+    with (start_as_other_user(script, directories[0]) as child,
           open_as_user(directory_descriptor, "lock", os.O_RDONLY) as lock):
         assert child.stdin is not None and child.stderr is not None
         assert child.stderr.readline() == b"\n"
