@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import errno
+import functools
 import io
 import os
 import sys
@@ -12,6 +13,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, SupportsIndex, TypeVar
 
 from fsspec.caching import MMapCache
+from fsspec.implementations.cached import CachingFileSystem
 from fsspec.spec import AbstractBufferedFile
 
 from ridgefs import _binding
@@ -437,6 +439,20 @@ class _MappedCache(MMapCache):  # type: ignore[misc]
                 self.cache[block_start:block_end] = self.fetcher(block_start, block_end)
                 self.blocks.add(index)
         return bytes(self.cache[start:end])
+
+
+def protect_block_caches_of_references() -> None:
+    """A blockcache above `reference://` assigns its cache to fsspec's ReferenceFile, not to a CachingReader."""
+    original_open = CachingFileSystem._open
+
+    @functools.wraps(original_open)
+    def open_file(*arguments: Any, **options: Any) -> Any:
+        file = original_open(*arguments, **options)
+        if getattr(getattr(file, "src_fs", None), "protocol", None) == "ridge":
+            file.cache.__class__ = _MappedCache
+        return file
+
+    CachingFileSystem._open = open_file
 
 
 class CachingReader(AbstractBufferedFile):  # type: ignore[misc]

@@ -48,7 +48,7 @@ def test_failed_read_in_an_archive_is_not_absence(start_cluster, protocol, make_
         with pytest.raises(ridgefs.ReadError, match="archive"):
             chunks.getitems(["a", "b"], on_error=on_error)
     with pytest.raises(ridgefs.ReadError, match="archive"):
-        chunks["a"]
+        chunks["b"]  # A recent tar has read "a" ahead.
 
 
 def test_errors_of_other_file_systems_follow_on_error(tmp_path):
@@ -106,6 +106,23 @@ def test_failed_read_of_a_reference_is_not_absence(start_cluster):
     for read_chunk in (chunks.__getitem__, chunks.fs.cat_file):
         with pytest.raises(ridgefs.ReadError, match="file"):
             read_chunk("a")
+
+
+@pytest.mark.skipif(not hasattr(fsspec.implementations.reference, "ReferenceFile"),
+                    reason="this fsspec cannot put a blockcache above references")
+def test_block_cache_above_references_records_no_failed_read(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    cluster.write_file("/file", CONTENTS)
+    references = fsspec.filesystem("reference", fo={"a": ["ridge:///file", 8, 16]}, remote_protocol="ridge",
+                                   remote_options=make_options(cluster))
+    cache = fsspec.filesystem("blockcache", fs=references, cache_storage=str(tmp_path))
+    cluster.run_local("kill", "storage-0")
+    for on_error in ("omit", "raise"):
+        with pytest.raises(ridgefs.ReadError, match="file"):
+            cache.cat(["a"], on_error=on_error)
+    cluster.run_local("start", "storage-0")
+    wait_until(lambda: cluster.run("cat", "ridge:/file", exit_code=None).returncode == 0, "the server is up")
+    assert cache.cat("a") == CONTENTS[8:24]
 
 
 @pytest.mark.parametrize("cache_protocol", ["simplecache", "filecache"])
