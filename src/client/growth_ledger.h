@@ -32,7 +32,22 @@ class GrowthLedger {
     uint64_t byte_count_ = 0;
   };
 
-  // Returns the sum of all increases of accounts.
+  // The growth of a write that waits to be buffered. It is withdrawn instead of released, because the file's
+  // Account then adds it.
+  class PendingWrite {
+   public:
+    PendingWrite(GrowthLedger& ledger, uint64_t byte_count) : ledger_(ledger), byte_count_(byte_count) {
+      ledger_.added_bytes_ += byte_count_;
+    }
+    PendingWrite(const PendingWrite&) = delete;
+    ~PendingWrite() { ledger_.added_bytes_ -= byte_count_; }
+
+   private:
+    GrowthLedger& ledger_;
+    const uint64_t byte_count_;
+  };
+
+  // Returns the sum of all increases of accounts, and of the pending writes.
   absl::uint128 get_added_bytes() const { return added_bytes_; }
   // Returns the part of that which was saved or discarded.
   absl::uint128 get_released_bytes() const { return released_bytes_; }

@@ -297,6 +297,13 @@ bool OpenFile::may_lack_room(ByteRange range, bool needs_exact_quota) const {
                             range.size(), handle_->context.write_budget.get_used_bytes());
 }
 
+GrowthLedger::PendingWrite OpenFile::track_pending_write(ByteRange range) {
+  const uint64_t size = handle_->quota_estimate.has_quota() ? get_cached_attributes().size : range.end;
+  return {handle_->context.growth_ledger, range.end - std::min(range.end, size)};
+}
+
+bool OpenFile::is_quota_room_exceeded() const { return !handle_->quota_estimate.has_room(0); }
+
 Task<bool> OpenFile::prepare_immediate_save(ByteRange range, bool needs_exact_quota) {
   QuotaEstimate& estimate = handle_->quota_estimate;
   const uint64_t growth_bytes = range.end - std::min(range.end, get_cached_attributes().size);

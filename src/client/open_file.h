@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "client/client_options.h"
+#include "client/growth_ledger.h"
 
 namespace ridge {
 
@@ -122,6 +123,11 @@ class OpenFile {
   // it succeeds. The earlier writes are then saved, so that its failure does not discard them, and so is the
   // growth of other files whose room it may take.
   Task<bool> prepare_immediate_save(ByteRange range, bool needs_exact_quota = false);
+  // Keep the result from the check of the room until the write of `range` is buffered, so that the writes of
+  // other files do not rely on the same room.
+  GrowthLedger::PendingWrite track_pending_write(ByteRange range);
+  // True if this client's growth exceeds the known room of the file's quotas. It sends nothing.
+  bool is_quota_room_exceeded() const;
 
   // fsync(2), for the writes of all handles of the inode. With SyncMode::kImmediate it also waits for the
   // mirrors and parity. It sends nothing if nothing was written.

@@ -192,6 +192,17 @@ Task<Status> prepare_immediate_save(OpenFile& file, ByteRange range, bool needs_
   co_return {};
 }
 
+// Sets `may_lack_room` to false only if the room exists at the return. Other writes can run between the end of
+// prepare_immediate_save() and the resumption of this task.
+Task<Status> check_room(Request& request, OpenFile& file, ByteRange range, bool needs_exact_quota,
+                        bool& may_lack_room) {
+  do {
+    RIDGE_CO_TRY(co_await request.run_until_abandoned(
+        prepare_immediate_save(file, range, needs_exact_quota, may_lack_room)));
+  } while (!may_lack_room && file.may_lack_room(range));
+  co_return {};
+}
+
 // Other clients' changes recall no append without a lease. Its late save could follow a truncation and a
 // chmod.
 bool may_disclose_append(const OpenFile& file) {
@@ -225,12 +236,17 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, FileInfo info, Wr
   const bool needs_exact_quota = !is_synchronous && context.locks.has_posix_owner(info.lock_owner_id);
   bool may_lack_room = handle.file.may_lack_room(get_changed_range(), needs_exact_quota);
   if (may_lack_room)
-    RIDGE_CO_TRY(co_await request.run_until_abandoned(
-        prepare_immediate_save(handle.file, get_changed_range(), needs_exact_quota, may_lack_room)));
-  auto change = request.run_until_abandoned(buffer_bytes(request, handle, kind, offset, data));
+    RIDGE_CO_TRY(co_await check_room(request, handle.file, get_changed_range(), needs_exact_quota, may_lack_room));
   const uint64_t old_size = handle.file.get_cached_attributes().size;
-  RIDGE_CO_TRY(co_await context.page_cache.run_extensible_write(inode_id, get_changed_range(), old_size,
-                                                                std::move(change)));
+  const ByteRange changed_range = get_changed_range();
+  {
+    const auto pending_write = handle.file.track_pending_write(changed_range);
+    auto change = request.run_until_abandoned(buffer_bytes(request, handle, kind, offset, data));
+    RIDGE_CO_TRY(co_await context.page_cache.run_extensible_write(inode_id, changed_range, old_size,
+                                                                  std::move(change)));
+  }
+  // An immediate save of another file can have taken the room while this write waited.
+  may_lack_room |= changed_range.end > old_size && handle.file.is_quota_room_exceeded();
   std::optional<SyncKind> save =
       is_continued ? std::nullopt : choose_save(handle, is_synchronous, may_lack_room);
   if (!save && is_initialization) save = SyncKind::kImplicit;
@@ -426,17 +442,20 @@ Task<Status> copy_range(Request& request, uint64_t source_id, uint64_t source_of
   }
   bool may_lack_room = !data.empty() && destination_handle->file.may_lack_room(range);
   if (may_lack_room)
-    RIDGE_CO_TRY(co_await request.run_until_abandoned(
-        prepare_immediate_save(destination_handle->file, range, /*needs_exact_quota=*/false, may_lack_room)));
+    RIDGE_CO_TRY(co_await check_room(request, destination_handle->file, range, /*needs_exact_quota=*/false, may_lack_room));
+  const bool is_extension =
+      !data.empty() && range.end > destination_handle->file.get_cached_attributes().size;
   if (!data.empty()) {
     request.count_read_bytes(data.size());
     request.count_written_bytes(data.size());
+    const auto pending_write = destination_handle->file.track_pending_write(range);
     auto change = page_cache.run_write(
         destination_handle->leased_inode_id, range,
         request.run_until_abandoned(get_range_leases(request).write_bytes(
             destination_handle->leased_inode_id, destination_handle->file, destination_offset, data)));
     RIDGE_CO_TRY(co_await report_save(request, *destination_handle, std::move(change)));
   }
+  may_lack_room |= is_extension && destination_handle->file.is_quota_room_exceeded();
   if (const auto kind = choose_save(*destination_handle, destination_handle->is_synchronous, may_lack_room)) {
     auto save = request.run_until_abandoned(destination_handle->file.sync({*kind}));
     RIDGE_CO_TRY(co_await report_save(request, *destination_handle, std::move(save)));

@@ -5,10 +5,11 @@ import errno
 import fcntl
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from known_issues import check_outcome, mark_known_issue
-from mount_support import expect_error
+from mount_support import expect_error, pause_processes
 
 LIMIT_BYTES = 1 << 20
 BLOCK = b"n" * 30_000
@@ -83,6 +84,32 @@ def test_extension_of_a_second_file_discards_no_write(directories, path, extend_
         with expect_error(errno.EDQUOT):
             second_call()
     assert (directories[1] / "file").read_bytes() == (BLOCK if is_write_first else b"old")
+
+
+def test_writes_that_wait_for_buffer_space_do_not_share_room(start_cluster):
+    file_count = 64  # One BLOCK fits the reservation of a shard, and all of them exceed the quota.
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    root = cluster.mount("--write-buffer", "1M")
+    paths = [root / "limited" / str(index) for index in range(file_count)]
+    paths[0].parent.mkdir()
+    cluster.run("quota", "set", paths[0].parent, "--bytes", LIMIT_BYTES)
+    for path in paths:
+        path.write_bytes(b"n")  # The shard reserves room.
+
+    def write_block(descriptor):
+        with contextlib.suppress(OSError):
+            return os.pwrite(descriptor, BLOCK, 0)
+        return 1
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(file_count + 1) as executor:
+        filler = stack.enter_context(open_for_writing(root / "filler", os.O_CREAT))
+        descriptors = [stack.enter_context(open_for_writing(path)) for path in paths]
+        with pause_processes(cluster.list_nodes()["storage-0"]["pid"]):
+            executor.submit(os.write, filler, bytes(8 << 20))
+            time.sleep(0.2)  # That write fills the buffer.
+            sizes = executor.map(write_block, descriptors)
+            time.sleep(0.2)
+    assert [path.stat().st_size for path in paths] == list(sizes)
 
 
 def test_other_mount_cannot_take_the_room_of_a_lock_owner(directories, path):
