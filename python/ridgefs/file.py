@@ -445,7 +445,7 @@ class _MappedCache(MMapCache):  # type: ignore[misc]
 
 
 def protect_block_caches_of_references() -> None:
-    """A blockcache above `reference://` assigns its cache to fsspec's ReferenceFile, not to a CachingReader."""
+    """A blockcache above references assigns its cache to fsspec's ReferenceFile, not to a CachingReader."""
     original_open = CachingFileSystem._open
 
     @functools.wraps(original_open)

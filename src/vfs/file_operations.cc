@@ -192,8 +192,8 @@ Task<Status> prepare_immediate_save(OpenFile& file, ByteRange range, bool needs_
   co_return {};
 }
 
-// Sets `may_lack_room` to false only if the room exists at the return. Other writes can run between the end of
-// prepare_immediate_save() and the resumption of this task.
+// Sets `may_lack_room` to false only if the room exists at the return. Other writes can run between the end
+// of prepare_immediate_save() and the resumption of this task.
 Task<Status> check_room(Request& request, OpenFile& file, ByteRange range, bool needs_exact_quota,
                         bool& may_lack_room) {
   do {
@@ -236,7 +236,8 @@ Task<Status> write_bytes(Request& request, FileHandle& handle, FileInfo info, Wr
   const bool needs_exact_quota = !is_synchronous && context.locks.has_posix_owner(info.lock_owner_id);
   bool may_lack_room = handle.file.may_lack_room(get_changed_range(), needs_exact_quota);
   if (may_lack_room)
-    RIDGE_CO_TRY(co_await check_room(request, handle.file, get_changed_range(), needs_exact_quota, may_lack_room));
+    RIDGE_CO_TRY(
+        co_await check_room(request, handle.file, get_changed_range(), needs_exact_quota, may_lack_room));
   const uint64_t old_size = handle.file.get_cached_attributes().size;
   const ByteRange changed_range = get_changed_range();
   {
@@ -442,7 +443,8 @@ Task<Status> copy_range(Request& request, uint64_t source_id, uint64_t source_of
   }
   bool may_lack_room = !data.empty() && destination_handle->file.may_lack_room(range);
   if (may_lack_room)
-    RIDGE_CO_TRY(co_await check_room(request, destination_handle->file, range, /*needs_exact_quota=*/false, may_lack_room));
+    RIDGE_CO_TRY(co_await check_room(request, destination_handle->file, range, /*needs_exact_quota=*/false,
+                                     may_lack_room));
   const bool is_extension =
       !data.empty() && range.end > destination_handle->file.get_cached_attributes().size;
   if (!data.empty()) {
