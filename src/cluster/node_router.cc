@@ -14,6 +14,8 @@ namespace {
 // These two bound the probes that thousands of processes send for a node that is dead.
 constexpr size_t kMaxProbedRelayCount = 3;
 constexpr Duration kProbeInterval = 2s;
+// For a relay that answers pings, but neither fails nor finishes the carried request.
+constexpr Duration kRelayReplyTimeout = 10min;
 
 }  // namespace
 
@@ -125,12 +127,17 @@ Task<Result<ReceivedMessage>> NodeRouter::call_relay(Address relay_address, Addr
                                                      CallOptions options) {
   // Each thread of the relay carries the requests for one thread of the destination.
   const uint32_t thread_index = address.port - get_node_address(address).port;
+  const bool is_extended =
+      options.is_extended_by_progress && is_feature_enabled(Feature::kFormatVersion6, map_->format_version);
   const RelayRequest relay_request{.destination = std::move(address),
                                    .route = route,
                                    .method = method,
                                    .message = RelayedMessage::wrap_message(std::move(request)),
                                    .timeout = options.timeout,
-                                   .silence_timeout = options.silence_timeout};
+                                   .silence_timeout = options.silence_timeout,
+                                   .is_extended_by_progress = is_extended};
+  // Only the relay sees the progress of the carried request, so it applies the timeout.
+  if (is_extended) options.timeout = std::max(options.timeout, kRelayReplyTimeout);
   RIDGE_CO_ASSIGN(const RelayedMessage reply,
                   co_await client_.call(get_thread_address(std::move(relay_address), thread_index),
                                         kNodeRoute, relay_request, options));

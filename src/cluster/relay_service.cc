@@ -26,7 +26,8 @@ Task<Result<RelayedMessage>> relay_request(const std::unique_ptr<ClusterConnecti
       request.destination, kNodeRoute,
       DelegatedRequest{caller, request.route, request.method, std::move(request.message)},
       {.timeout = std::clamp(request.timeout, Duration{}, kMaxTimeout),
-       .silence_timeout = std::clamp(request.silence_timeout, kMinSilenceTimeout, kMaxTimeout)});
+       .silence_timeout = std::clamp(request.silence_timeout, kMinSilenceTimeout, kMaxTimeout),
+       .is_extended_by_progress = request.is_extended_by_progress});
 }
 
 Task<Result<RelayedMessage>> run_delegated_request(RpcServer* server, const Identity& /*relay*/,

@@ -33,6 +33,7 @@ struct RelayRequest {
   // The CallOptions of the relay's call.
   Duration timeout{};
   Duration silence_timeout{};
+  bool is_extended_by_progress = false;  // From format version 6 on.
 };
 
 // From the relay to the destination, which treats the carried request as one from `caller`.

@@ -1,4 +1,5 @@
 #include "cluster/map_changes.h"
+#include "cluster/node_router.h"
 #include "cluster_fixture.h"
 #include "protocol/relay_messages.h"
 #include "protocol/session_messages.h"
@@ -101,22 +102,33 @@ SIMULATION_TEST_F(Connection, RelayCarriesRequestsOnlyToMetadataNodesAndOnlyOnce
   EXPECT_ERROR(co_await client.call(relay_address, kNodeRoute, request), ErrorCode::kUnreachable);
 }
 
-// Expected to fail: see the known issues in README.md.
-SIMULATION_TEST_F(Connection, DISABLED_RelayedCallWaitsForTheLinkOfItsRelay) {
+SIMULATION_TEST_F(Connection, RelayedCallWaitsForTheLinkOfItsRelay) {
   CO_ASSERT_OK(co_await start_cluster());
-  RpcClient& client = cluster->get_connection().get_rpc_client();
-  const Address relay_address = get_map().meta_nodes[0].address;
-  const RelayRequest request{.destination = get_map().meta_nodes[1].address,
-                             .route = kNodeRoute,
-                             .method = FindLeaderRequest::kMethod,
-                             .message = {.attachments = Bytes::take_string(std::string(8 * kMiB, 'x'))},
-                             .timeout = 30s,
-                             .silence_timeout = 10s};
+  const auto map = std::make_shared<const ClusterMap>(get_map());
+  const std::vector<Address> seed_addresses;
+  NodeRouter router(cluster->get_connection().get_rpc_client(), map, seed_addresses);
+  const Address relay_address = map->meta_nodes[0].address;
+  const Address destination = map->meta_nodes[1].address;
+  const auto call_destination = [&](size_t attachment_size) {
+    return router.call_node(destination, kNodeRoute, FindLeaderRequest::kMethod,
+                            {.attachments = Bytes::take_string(std::string(attachment_size, 'x'))},
+                            {.timeout = 30s, .silence_timeout = 10s, .is_extended_by_progress = true});
+  };
+  for (const size_t index : {1, 2})
+    simulator.get_network().block(simulator.get_executing_host()->get_name(),
+                                  map->meta_nodes[index].address.host);
+  EXPECT_ERROR(co_await call_destination(0), ErrorCode::kUnreachable);
+  CO_ASSERT_OK(co_await call_destination(0));
+
   simulator.get_network().set_send_rate(relay_address.host, 100'000, SimulatedNetwork::Queueing::kFair);
-  const auto reply =
-      co_await client.call(relay_address, kNodeRoute, request, {.is_extended_by_progress = true});
-  EXPECT_FALSE(reply.has_error_code(ErrorCode::kTimeout))
-      << "a relayed call has timed out during its transfer";
+  TimePoint start_time = get_time();
+  EXPECT_OK(co_await call_destination(8 * kMiB));
+  EXPECT_GT(get_time() - start_time, 1min);
+
+  cluster->get_host(destination.host).pause();
+  start_time = get_time();
+  EXPECT_ERROR(co_await call_destination(0), ErrorCode::kUnreachable);
+  EXPECT_LT(get_time() - start_time, 30s);
 }
 
 SIMULATION_TEST_F(Connection, ARelayWithoutAMapIsUnreachable) {
