@@ -18,6 +18,6 @@ In a few percent of loaded runs the command crashed in `pthread_mutex_trylock`, 
 there is no backtrace. Neither `narenas:1` nor `tcache:false` prevented it. It stays open, and is that test's only expected failure.
 
 **Test:** `test_tree_is_copied_without_helper_threads` and `test_failed_allocation_is_an_error` failed before.
-`test_failed_allocation_in_the_library_is_an_error` is expected to fail.
+[failed-buffer-allocation](failed-buffer-allocation.md) continues this.
 
 **Cost:** at the limit, a blocking job can delay the event loop.

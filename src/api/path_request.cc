@@ -7,6 +7,7 @@
 #include "api/boundary.h"
 #include "api/open_file_source.h"
 #include "api/symlink_referents.h"
+#include "base/allocation_failure.h"
 #include "client/namespace/directory_times.h"
 #include "client/namespace/path_resolution.h"
 #include "client/namespace/tree_jobs.h"
@@ -50,10 +51,18 @@ bool has_new_path(uint32_t operation) {
 }
 
 // It blocks.
+Result<ByteChain> read_local_range(int descriptor, uint64_t offset, size_t max_size) {
+  Result<ByteChain> data;
+  if (!try_allocation([&] { data = read_at_offset(descriptor, offset, max_size); }))
+    return make_allocation_error();
+  return data;
+}
+
+// It blocks.
 Result<ByteChain> read_to_end(int descriptor, uint64_t reported_size) {
   ByteChain contents;
   for (uint64_t read_size = reported_size + 1;; read_size = kMiB) {
-    RIDGE_ASSIGN(const ByteChain data, read_at_offset(descriptor, contents.size(), read_size));
+    RIDGE_ASSIGN(const ByteChain data, read_local_range(descriptor, contents.size(), read_size));
     contents.append(data);
     if (data.size() < read_size) return contents;
     if (contents.size() > kMaxBufferedUploadBytes) {
@@ -79,7 +88,7 @@ Result<std::variant<ByteChain, FileSource>> open_local_file(const std::string& p
     return contents;
   }
   const auto read_range = [descriptor](ByteRange range) -> Result<ByteChain> {
-    RIDGE_ASSIGN(ByteChain data, read_at_offset(descriptor->get(), range.begin, range.size()));
+    RIDGE_ASSIGN(ByteChain data, read_local_range(descriptor->get(), range.begin, range.size()));
     if (data.size() == range.size()) return data;
     return make_error(ErrorCode::kIo, "the local file shrank below {} bytes while it was read", range.end);
   };

@@ -5,6 +5,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "base/allocation_failure.h"
+
 namespace ridge {
 namespace {
 
@@ -52,6 +54,7 @@ Error make_system_error(int error_number, std::string_view context) {
 }
 
 int get_error_number(ErrorCode code) {
+  if (code == kOutOfMemoryCode) return ENOMEM;
   const auto* mapping = std::ranges::find(kErrorMappings, code, &ErrorMapping::code);
   return mapping == kErrorMappings.end() ? EIO : mapping->error_number;
 }

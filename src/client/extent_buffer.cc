@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/allocation_failure.h"
 #include "base/units.h"
 
 namespace ridge {
@@ -31,9 +32,9 @@ auto find_first_overlap(Map& extents, uint64_t offset) {
 void ExtentBuffer::write(uint64_t offset, const ByteChain& data) {
   erase_range({offset, offset + data.size()});
   for (const Bytes& slice : data.get_slices()) {
-    if (slice.size() < kMinReferencedSliceBytes) {
-      insert_copy(offset, slice.view());
-    } else {
+    // Without memory for an arena, a small slice is kept by reference too.
+    if (slice.size() >= kMinReferencedSliceBytes ||
+        !try_allocation([&] { insert_copy(offset, slice.view()); })) {
       extents_.emplace(offset, slice);
       memory_bytes_ += slice.size() + kExtentOverheadBytes;
     }

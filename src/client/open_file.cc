@@ -1,5 +1,6 @@
 #include "client/open_file.h"
 
+#include "base/allocation_failure.h"
 #include "client/open_file_handle.h"
 #include "client/save_check.h"
 #include "cluster/rate_limiter.h"
@@ -33,6 +34,13 @@ bool has_storage_space(const ClusterMap& map, const FileLayout& layout, uint64_t
     if (has_target && total_bytes >= unsaved_bytes + byte_count) return true;
   }
   return false;
+}
+
+Result<ByteChain> try_overlay_extents(ByteRange range, ByteChain base,
+                                      const std::vector<BufferedExtent>& extents) {
+  if (!try_allocation([&] { base = overlay_extents(range, std::move(base), extents); }))
+    return make_allocation_error();
+  return base;
 }
 
 }  // namespace
@@ -147,14 +155,14 @@ Task<Result<ByteChain>> OpenFile::read_without_limit(uint64_t offset, uint64_t s
 
   if (const std::optional<FileWriter::Overlay> overlay = handle.writer->find_overlay(range)) {
     RIDGE_CO_TRY(handle.writer->check_unsaved_range(handle.caller, range));
-    if (is_fully_buffered(range, *overlay)) co_return overlay_extents(range, {}, overlay->extents);
+    if (is_fully_buffered(range, *overlay)) co_return try_overlay_extents(range, {}, overlay->extents);
     if (std::optional<ByteChain> data = handle.reader.find_cached_range(range))
-      co_return overlay_extents(range, std::move(*data), overlay->extents);
+      co_return try_overlay_extents(range, std::move(*data), overlay->extents);
     if (range.end <= handle.writer->get_committed_attributes().size) {
       Result<FileContents> contents = co_await handle.reader.read(range);
       if (!contents) co_return co_await handle.describe_error(contents.error());
       if (contents->data.size() == range.size() && handle.writer->is_overlay_valid(*overlay))
-        co_return overlay_extents(range, std::move(contents->data), overlay->extents);
+        co_return try_overlay_extents(range, std::move(contents->data), overlay->extents);
     }
   }
   for (int attempt_count = 1;; ++attempt_count) {
@@ -175,7 +183,7 @@ Task<Result<ByteChain>> OpenFile::read_without_limit(uint64_t offset, uint64_t s
     if (!handle.writer->is_overlay_valid(overlay)) continue;
     const uint64_t end_offset =
         std::max(offset + contents->data.size(), std::min(range.end, overlay.end_offset));
-    co_return overlay_extents({offset, end_offset}, std::move(contents->data), overlay.extents);
+    co_return try_overlay_extents({offset, end_offset}, std::move(contents->data), overlay.extents);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/allocation_failure.h"
 #include "cluster/leader_locator.h"
 #include "cluster/map_changes.h"
 #include "cluster/rate_limiter.h"
@@ -156,7 +157,8 @@ class ClusterConnection::Implementation {
     if (reply) co_return reply;
     Error error = reply.error();
     // A caller with a short timeout gives up before the silence counts as kUnreachable.
-    if ((error.code == ErrorCode::kUnreachable || error.code == ErrorCode::kTimeout) && reporter_)
+    if ((error.code == ErrorCode::kUnreachable || error.code == ErrorCode::kTimeout) && reporter_ &&
+        !has_allocation_failure(error))
       reporter_->record_failure(target_id);
     if (error.code == ErrorCode::kNotLeader)
       error = make_error(ErrorCode::kUnreachable, "the server does not have target {}", target_id);

@@ -61,6 +61,20 @@ std::optional<Task<>> RateLimiter::make_payment_wait(const LoadOwner& owner, boo
   return wait_for_events(std::move(events));
 }
 
+void RateLimiter::defer_debt(const LoadOwner& owner) {
+  for (const LimitSubject& subject : list_subjects(owner)) {
+    for (const LimitedResource resource : {LimitedResource::kOperations, LimitedResource::kBytes}) {
+      const auto position = accounts_.find({subject, resource});
+      if (position == accounts_.end()) continue;
+      Account& account = position->second;
+      const uint64_t max_charged_count = account.paid_count + get_rate(position->first);
+      if (account.charged_count <= max_charged_count) continue;
+      account.deferred_count += account.charged_count - max_charged_count;
+      account.paid_count += account.charged_count - max_charged_count;
+    }
+  }
+}
+
 Task<> RateLimiter::admit_own_call(uint64_t operation_count, uint64_t byte_count) {
   if (!own_owner_) co_return;
   charge_usage(*own_owner_, operation_count, byte_count);
@@ -69,8 +83,9 @@ Task<> RateLimiter::admit_own_call(uint64_t operation_count, uint64_t byte_count
 
 // Requests double while the charges continue, so a busy client sends few, and a short one wastes few tokens.
 Task<> RateLimiter::pay_charges(AccountKey key, Account& account) {
+  bool is_deferred_turn = false;
   for (uint64_t last_token_count = 0;;) {
-    while (account.paid_count >= account.charged_count) {
+    while (account.paid_count >= account.charged_count && account.deferred_count == 0) {
       const bool is_charged = co_await account.charged.wait_for(kAccountIdleTimeout);
       if (is_charged || account.paid_count < account.charged_count) continue;
       accounts_.erase(key);
@@ -78,6 +93,12 @@ Task<> RateLimiter::pay_charges(AccountKey key, Account& account) {
     }
     if (const uint64_t rate = get_rate(key); rate == 0) {
       account.paid_count = account.charged_count;
+      account.deferred_count = 0;
+    } else if (account.deferred_count > 0 && (std::exchange(is_deferred_turn, !is_deferred_turn) ||
+                                              account.paid_count >= account.charged_count)) {
+      const uint64_t token_count =
+          co_await take_tokens(key, rate, std::min(account.deferred_count, get_max_token_count(rate)));
+      account.deferred_count -= std::min(token_count, account.deferred_count);
     } else {
       const uint64_t token_count = std::max(account.charged_count - account.paid_count, 2 * last_token_count);
       last_token_count = co_await take_tokens(key, rate, std::min(token_count, get_max_token_count(rate)));

@@ -21,6 +21,10 @@ class RateLimiter {
   // Returns null unless `owner` has unpaid operations, or with `includes_bytes` unpaid bytes. The task ends
   // once the charges so far are paid.
   std::optional<Task<>> make_payment_wait(const LoadOwner& owner, bool includes_bytes);
+  // Call it when a request of `owner` has started without that wait. Later waits then leave out all but
+  // a second's worth of the unpaid charges. Those are paid with half of the tokens, or all while nobody
+  // waits.
+  void defer_debt(const LoadOwner& owner);
   // Charges `own_owner`, if there is one, and waits. Call it where the wait delays no other client.
   Task<> admit_own_call(uint64_t operation_count = 1, uint64_t byte_count = 0);
 
@@ -29,7 +33,8 @@ class RateLimiter {
 
   struct Account {
     uint64_t charged_count = 0;
-    uint64_t paid_count = 0;  // It may be ahead of `charged_count`.
+    uint64_t paid_count = 0;      // It may be ahead of `charged_count`.
+    uint64_t deferred_count = 0;  // Included in `paid_count`, but still owed.
     Condition charged;
     std::multimap<uint64_t, std::weak_ptr<Event>> waiters;  // By the `paid_count` that they need.
   };

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/allocation_failure.h"
 #include "rpc/send_gate.h"
 #include "rpc/server.h"
 #include "runtime/task_group.h"
@@ -122,9 +123,15 @@ Task<Status> ClientConnection::read_replies(FrameReader& reader) {
   while (true) {
     RIDGE_CO_ASSIGN(const FrameHeader header, co_await reader.read_header());
     if (header.type == FrameType::kReply) receiving_call_id_ = header.call_id;
-    RIDGE_CO_ASSIGN(ReceivedMessage message, co_await reader.read_body(header));
+    Result<ReceivedMessage> body = co_await reader.read_body(header);
     receiving_call_id_.reset();
     reply_bytes_ += header.get_body_size();
+    if (body.has_error_code(kOutOfMemoryCode)) {
+      // The reply is lost, so the caller must treat the outcome of its request as unknown.
+      finish_call(header.call_id, make_allocation_error(ErrorCode::kTimeout));
+      continue;
+    }
+    RIDGE_CO_ASSIGN(ReceivedMessage message, std::move(body));
     switch (header.type) {
       case FrameType::kReply:
         finish_call(header.call_id, std::move(message));

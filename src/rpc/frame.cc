@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/allocation_failure.h"
 #include "base/checksum.h"
 #include "runtime/file_system.h"
 #include "runtime/runtime.h"
@@ -142,8 +143,25 @@ Task<Result<Bytes>> FrameReader::read_large_body(const FrameHeader& header) {
   const size_t start = is_aligned ? round_up(header.fields_size, kDiskBlockSize) - header.fields_size : 0;
   const size_t size = start + header.get_body_size();
   // The extra room takes the next header in the same system call, or shows that nothing follows.
-  const Buffer body = is_aligned ? get_runtime().get_file_system().allocate_buffer(size + kIdleBufferSize)
-                                 : Buffer(size + kIdleBufferSize);
+  Buffer body;
+  const auto allocate_body = [&] {
+    body = is_aligned ? get_runtime().get_file_system().allocate_buffer(size + kIdleBufferSize)
+                      : Buffer(size + kIdleBufferSize);
+  };
+  if (header.type != FrameType::kReply) {
+    allocate_body();
+  } else if (!try_allocation(allocate_body)) {
+    // The body is discarded, so that the connection stays usable.
+    size_t remaining_size = size;
+    while (remaining_size > get_buffered_size()) {
+      remaining_size -= get_buffered_size();
+      begin_ = 0;
+      RIDGE_CO_ASSIGN(end_, co_await receive({buffer_.get(), capacity_}));
+    }
+    begin_ += remaining_size;
+    has_more_input_ = false;  // A larger buffer may be unavailable too.
+    co_return make_allocation_error();
+  }
   size_t offset = start + get_buffered_size();
   take_buffered(body.data() + start, offset - start);
   resize_buffer(kIdleBufferSize);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/allocation_failure.h"
 #include "erasure/reed_solomon.h"
 #include "runtime/task_group.h"
 #include "transfer/source_reader.h"
@@ -26,6 +27,7 @@ std::string describe_stale_mirrors(const FileLayout& layout, const Chunk& chunk)
 }
 
 Error describe_read_failure(const Error& error, const Chunk& chunk, ByteRange range, std::string_view note) {
+  if (has_allocation_failure(error)) return make_allocation_error();
   const uint64_t chunk_begin = get_chunk_range(chunk.index).begin;
   return make_error(ErrorCode::kDataUnavailable, "bytes [{}, {}) are unavailable: {}{}",
                     chunk_begin + range.begin, chunk_begin + range.end, error.message, note);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/allocation_failure.h"
 #include "base/simulation_hooks.h"
 #include "layout/health.h"
 
@@ -59,7 +60,7 @@ StoreOptions ChunkUpload::make_delayed_store_options(const FileLayout& layout, u
 }
 
 // Adds the parity and the further copies to `write_`, whose data units have their checksums. The first stripe
-// is the parity of the first copy, and may be empty.
+// is the parity of the first copy, and may be empty. Returns no stripe if the parity cannot be allocated.
 Task<std::vector<ChunkUpload::Stripe>> ChunkUpload::encode_redundancy(const FileLayout& layout,
                                                                       ByteChain data) {
   const Layer* encoded_layer = &write_.layer;
@@ -80,10 +81,13 @@ Task<std::vector<ChunkUpload::Stripe>> ChunkUpload::encode_redundancy(const File
     add_mirror_parity(layout, mirror.id, write_.extra_layers.back());
   }
   std::vector<Stripe> stripes(1 + mirror_ids.size());
-  co_await run_bulk_work(write_.layer.parity ? data.size() : 0, [&] {
+  const auto encode_stripes = [&] {
     if (write_.layer.parity) stripes.front() = encode_parity(primary_id_, write_.layer, data);
     for (size_t index = 0; index < mirror_ids.size(); ++index)
       stripes[1 + index] = encode_layer(mirror_ids[index], write_.extra_layers[index], data, encoded_layer);
+  };
+  co_await run_bulk_work(write_.layer.parity ? data.size() : 0, [&] {
+    if (!try_allocation(encode_stripes)) stripes.clear();
   });
   co_return stripes;
 }
@@ -109,6 +113,13 @@ Task<Status> ChunkUpload::store_stripes(std::vector<Stripe> stripes, StoreOption
 Task<Status> ChunkUpload::store_all_copies(const FileLayout& layout, const ByteChain& data, Stripe first_copy,
                                            StoreOptions options) {
   std::vector<Stripe> stripes = co_await encode_redundancy(layout, data);
+  // Other transfers release their buffers meanwhile.
+  const TimePoint deadline = get_time() + kStoreRetryPeriod;
+  for (Backoff backoff(10ms, 500ms); stripes.empty();) {
+    if (get_time() >= deadline) co_return make_allocation_error();
+    co_await backoff.wait();
+    stripes = co_await encode_redundancy(layout, data);
+  }
   stripes.front().insert(stripes.front().begin(), first_copy.begin(), first_copy.end());
   RIDGE_CO_TRY(co_await store_stripes(std::move(stripes), options));
   is_redundancy_stored_ = true;
@@ -147,6 +158,7 @@ Task<Status> ChunkUpload::store_protected(const FileLayout& layout, const ByteCh
 Task<> ChunkUpload::start_background_store(const FileLayout& layout, const ByteChain& data) {
   auto charge = writer_.planner.charge_buffer(data.size(), get_redundancy_bytes(layout, data.size()));
   std::vector<Stripe> stripes = co_await encode_redundancy(layout, data);
+  if (stripes.empty()) co_return;  // Resync adds the redundancy.
   background_task_.spawn(
       store_in_background(std::move(stripes), make_store_options(layout), std::move(charge)));
 }

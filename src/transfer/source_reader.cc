@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/allocation_failure.h"
 #include "base/checksum.h"
 #include "base/simulation_hooks.h"
 #include "erasure/reed_solomon.h"
@@ -200,7 +201,9 @@ Task<Result<Bytes>> SourceReader::read_rebuild_source(const Layer& layer, size_t
   if (unit_index >= layer.units.size()) co_return co_await read_whole_unit(layer, unit_index);
   RIDGE_CO_ASSIGN(const ByteChain unit,
                   co_await read_data_unit(layer, unit_index, {0, get_unit_size(layer, unit_index)}));
-  co_return unit.flatten();
+  Bytes bytes;
+  if (!try_allocation([&] { bytes = unit.flatten(); })) co_return make_allocation_error(ErrorCode::kIo);
+  co_return bytes;
 }
 
 uint64_t SourceReader::count_rebuild_bytes(const Layer& layer, size_t unit_index) const {
@@ -276,7 +279,9 @@ Task<Result<Bytes>> SourceReader::rebuild_from_stripe(const Layer& layer, size_t
   for (size_t index = 0; index < source_indexes.size(); ++index)
     units[source_indexes[index]] = std::move((*results)[index]);
 
-  Bytes unit = compute_missing_unit(layer, units, unit_index);
+  Bytes unit;
+  if (!try_allocation([&] { unit = compute_missing_unit(layer, units, unit_index); }))
+    co_return make_allocation_error(ErrorCode::kIo);
   if (compute_checksum(unit.view()) != get_unit(layer, unit_index).checksum) {
     co_return make_error(ErrorCode::kCorrupt, "{}: rebuilt unit {} does not match its write-time checksum",
                          context, unit_index);
@@ -337,7 +342,7 @@ Task<Result<Bytes>> SourceReader::send_request(ClusterConnection& connection, Ta
   const Result<ReadBlobReply> reply = co_await connection.call_target(target_id, request);
   if (!reply) {
     if (!is_blob_missing(reply) && !reply.has_error_code(ErrorCode::kPermissionDenied) &&
-        !reply.has_error_code(ErrorCode::kDataUnavailable))
+        !reply.has_error_code(ErrorCode::kDataUnavailable) && !has_allocation_failure(reply.error()))
       monitor.record_failure(target_id);
     co_return reply.error();
   }

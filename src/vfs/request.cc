@@ -6,6 +6,7 @@
 #include <array>
 #include <climits>
 
+#include "base/allocation_failure.h"
 #include "base/simulation_hooks.h"
 #include "client/namespace/lock_coverage.h"
 #include "cluster/rate_limiter.h"
@@ -27,6 +28,11 @@ constexpr Duration kLogInterval = 200ms;
 Task<> store_status(Task<Status> task, std::optional<Status>& status, Condition& finished) {
   status = co_await task;
   finished.notify_all();
+}
+
+Task<> record_payment(Task<> payment, bool& is_paid) {
+  co_await payment;
+  is_paid = true;
 }
 
 // fuse_dentry_revalidate() invalidates the entry, and detaches the mounts on it, after any error except EINTR
@@ -167,9 +173,10 @@ bool Request::reply_with_entry(EntryReply entry) {
 
 Task<> Request::reply_with_data(ByteChain data, bool may_suspend) {
   if (request_ == nullptr) co_return;
-  read_bytes_ += data.size();
   // The channel adds one vector for the header.
-  if (data.get_slices().size() >= IOV_MAX) data = data.flatten();
+  if (data.get_slices().size() >= IOV_MAX && !try_allocation([&] { data = data.flatten(); }))
+    co_return finish(make_allocation_error());
+  read_bytes_ += data.size();
   context_.read_streams.record_transfer(thread_id_, data.size());
   const auto send_reply = [&, request = std::exchange(request_, nullptr)] {
     context_.channel.send_data(request, data);
@@ -183,6 +190,8 @@ Task<> Request::reply_with_data(ByteChain data, bool may_suspend) {
 
 Task<> Request::reply_on_helper_thread(ByteChain data) {
   if (request_ == nullptr) co_return;
+  if (!data.empty() && !try_allocation([&] { data = data.flatten(); }))
+    co_return finish(make_allocation_error());
   read_bytes_ += data.size();
   co_await context_.channel.send_data_from_helper(std::exchange(request_, nullptr), std::move(data));
 }
@@ -193,7 +202,8 @@ void Request::reply_with_error(int error_number) {
   context_.channel.set_interrupt_handler(request, nullptr);
   if (error_number != 0 && is_abandoned_ && !is_cancellable()) register_abandoned_handler();
   if (error_number != 0) context_.kernel_leases.get_names().cancel_updates(thread_id_);
-  if (is_direct_read_) {
+  // Without memory no helper thread may start. Only a buffer in a mapped file of this mount needs one.
+  if (is_direct_read_ && (error_number != ENOMEM || !context_.page_cache.get_mapped_inode_ids().empty())) {
     context_.channel.send_status_from_helper(request, error_number);
   } else {
     context_.channel.send_status(request, error_number);
@@ -254,14 +264,18 @@ Task<> Request::wait_for_lost_lock_releases() {
 
 Task<> Request::wait_for_admission(LimitClass limit_class) {
   if (limit_class != LimitClass::kExempt) {
-    std::optional<Task<>> payment = get_client().get_connection().get_rate_limiter().make_payment_wait(
-        load_caller_->owner, limit_class == LimitClass::kTransfer);
+    RateLimiter& limiter = get_client().get_connection().get_rate_limiter();
+    std::optional<Task<>> payment =
+        limiter.make_payment_wait(load_caller_->owner, limit_class == LimitClass::kTransfer);
     // The kernel repeats a call only once after ESTALE, and the state for that repetition expires.
     if (payment && !is_retry() && !context_.refresher.is_refresh_thread(thread_id_)) {
       is_direct_read_ = limit_class == LimitClass::kTransfer;  // It may be one.
       // The user's unlocks wait for the writes of an exiting process.
+      bool is_paid = false;
       co_await context_.monitored_cache.wait_unless_stalled(
-          std::move(*payment), [this] { return context_.exiting_writers.has_request(writer_id_); });
+          record_payment(std::move(*payment), is_paid),
+          [this] { return context_.exiting_writers.has_request(writer_id_); });
+      if (!is_paid) limiter.defer_debt(load_caller_->owner);
       is_direct_read_ = false;
     }
   }

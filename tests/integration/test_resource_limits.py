@@ -44,31 +44,45 @@ def test_failed_allocation_is_an_error(shared_cluster, store_directory):
     assert process.returncode == 1 and b"out of memory" in errors
 
 
-READ_WITHOUT_MEMORY = """
-import os, resource, sys
+# The heap keeps many free blocks of 48 KiB and cannot grow, so exactly the larger allocations fail.
+CALL_WITHOUT_BUFFERS = """
+import ctypes, errno, pathlib, resource, sys
 import ridgefs
+path, local_path, statement = sys.argv[1:]
 fs = ridgefs.RidgeFileSystem()
-fs.cat_file(sys.argv[1], 0, 1)
-print(flush=True)
-for limit in (resource.RLIMIT_CORE, resource.RLIMIT_DATA):
-    resource.setrlimit(limit, (1, 1))
+data = pathlib.Path(local_path).read_bytes()
+fs.cat_file(path, 0, 1)
+libc = ctypes.CDLL(None)
+libc.malloc.restype = ctypes.c_void_p
+for address in [libc.malloc(48 << 10) for _ in range(1024)][::2]:
+    libc.free(ctypes.c_void_p(address))
+limits = resource.getrlimit(resource.RLIMIT_DATA)
+resource.setrlimit(resource.RLIMIT_DATA, (1, limits[1]))
 try:
-    fs.cat_file(sys.argv[1])
-except (MemoryError, OSError):
-    os._exit(0)
-os._exit(1)
+    exec(statement)
+    print("success")
+except OSError as error:
+    print(errno.errorcode[error.errno])
+resource.setrlimit(resource.RLIMIT_DATA, limits)
+assert fs.cat_file(path) == data
 """
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer needs an unlimited address space")
-@mark_known_issue("an exception on the library's thread ends the process")
-def test_failed_allocation_in_the_library_is_an_error(shared_cluster, store_directory):
-    shared_cluster.write_file(f"{store_directory}/large", make_bytes(4 * CHUNK_SIZE))
-    environment = {**make_environment(shared_cluster.config_path), "PYTHONPATH": BUILD_DIRECTORY / "python"}
-    result = subprocess.run([sys.executable, "-c", READ_WITHOUT_MEMORY, f"{store_directory}/large"],
-                            env=environment, stdout=subprocess.PIPE)
-    assert result.stdout == b"\n"
-    check_outcome(result.returncode, 0)
+@pytest.mark.parametrize(("statement", "expected"), [
+    ("fs.cat_file(path)", "ENOMEM"),
+    ("fs.put_file(local_path, path)", "ENOMEM"),
+    ("fs.pipe_file(path, data)", "success"),  # Resync adds the parity.
+], ids=["get", "upload", "put"])
+def test_failed_allocation_of_a_buffer_does_not_end_the_program(shared_cluster, store_directory, tmp_path,
+                                                                statement, expected):
+    contents = make_bytes(4 * CHUNK_SIZE)
+    (tmp_path / "large").write_bytes(contents)
+    shared_cluster.write_file(f"{store_directory}/large", contents)
+    environment = {**make_environment(shared_cluster.config_path), "PYTHONPATH": BUILD_DIRECTORY / "python",
+                   "GLIBC_TUNABLES": "glibc.malloc.arena_max=1:glibc.malloc.mmap_threshold=65536"}
+    command = [sys.executable, "-c", CALL_WITHOUT_BUFFERS, f"{store_directory}/large", tmp_path / "large"]
+    assert subprocess.check_output([*command, statement], env=environment, text=True).strip() == expected
 
 
 @pytest.mark.parametrize("wrapper", [(), WITHOUT_CHANNEL], ids=["channel", "no channel"])

@@ -7,6 +7,17 @@
 namespace ridge {
 namespace {
 
+// Returns how many consecutive operations of `owner` may start within `duration`.
+Task<double> count_operations(RateLimiter& limiter, const LoadOwner& owner, Duration duration) {
+  double count = 0;
+  for (const TimePoint end_time = get_time() + duration; get_time() < end_time; ++count) {
+    if (std::optional<Task<>> payment = limiter.make_payment_wait(owner, /*includes_bytes=*/false))
+      co_await *payment;
+    limiter.charge_usage(owner, 1, 0);
+  }
+  co_return count;
+}
+
 class Latency : public FileCluster {
  protected:
   // The host runs for a fifth of the time.
@@ -38,19 +49,23 @@ SIMULATION_TEST_F(Latency, DISABLED_CheckOfARestartedTargetHasShortSteps) {
   EXPECT_LE(max_step_count, kMaxStepRecordCount) << "a read waits for a long step";
 }
 
-SIMULATION_TEST_F(Latency, DISABLED_DebtOfACappedJobIsBounded) {
+SIMULATION_TEST_F(Latency, CappedJobPaysItsDebtAtHalfOfItsRate) {
   constexpr uint64_t kRate = 100;
   const LoadOwner owner{.job_id = "4711"};
   co_await start_cluster({.meta_count = 1, .storage_count = 1, .shard_count = 1});
   CO_ASSERT_OK(co_await send_operator_command(get_connection(),
                                               SetRateLimitRequest{{.job_id = owner.job_id}, kRate, 0}));
   CO_ASSERT_OK(co_await get_connection().refresh_map());
-  // A mount charges like this for the requests that pass during a stalled invalidation.
+  // A mount makes these calls for the requests that pass during a stalled invalidation.
   RateLimiter& limiter = get_connection().get_rate_limiter();
-  for (int index = 0; index < 600; ++index) limiter.charge_usage(owner, kRate, 0);
-  std::optional<Task<>> payment = limiter.make_payment_wait(owner, /*includes_bytes=*/false);
-  CO_ASSERT_TRUE(payment.has_value());
-  EXPECT_TRUE(co_await with_timeout(1min, std::move(*payment))) << "the debt stalls the job";
+  for (int index = 0; index < 600; ++index) {
+    limiter.defer_debt(owner);
+    limiter.charge_usage(owner, kRate, 0);
+  }
+  // The debt of 600 s takes 1,200 s.
+  EXPECT_NEAR(co_await count_operations(limiter, owner, 10s), 3 * kRate, kRate) << "the debt stalls the job";
+  EXPECT_NEAR(co_await count_operations(limiter, owner, 1190s), 597 * kRate, 6 * kRate);
+  EXPECT_NEAR(co_await count_operations(limiter, owner, 100s), 100 * kRate, 6 * kRate);
 }
 
 SIMULATION_TEST_F(Latency, DISABLED_NodeWithoutCpuTimeStopsLeading) {
