@@ -27,6 +27,7 @@ Each run sets the limit to the present size plus a margin. The files have 24 or 
 | The same without a margin | 3 of 3 ended | 3 of 3 ended |
 
 The hang was a mistake of the first version. A helper thread sends the error of a direct read, and none could start. ENOMEM now needs one only while the mount has mapped files.
+With that change and margins of 8 to 60 MB, 10 of 12 mounts survived, and none hung.
 
 ## What remains
 
@@ -36,6 +37,6 @@ The hang was a mistake of the first version. A helper thread sends the error of 
 | Decoded metadata, such as listings and layouts, and encoded requests | They are many small allocations |
 | The snapshots and merges of mapped pages | A failure there would have to fail a write-back, which loses stores |
 | The buffers of `ridge cp` and `ridge mirror verify`, and a server's requests | These programs print "out of memory" and exit with 1, which loses no confirmed data |
-| A jemalloc arena for a new thread | This is the likely cause of the SIGSEGV. A mount without a margin had it in 6 of 6 runs, and in 0 of 6 with `narenas:1`, which were stopped after 8 s. There is no backtrace, and one arena would serialize a server's threads |
+| A jemalloc arena for a new thread | This is the SIGSEGV: `tsd_tcache_data_init` of jemalloc 5.3.0 passes a null arena to `tcache_arena_associate`. One arena would serialize a server's threads, and 1 of 50 runs of `ridge cat` crashed with `narenas:1` too |
 
 The data cache does not shrink after a failure.

@@ -29,7 +29,7 @@ def test_tree_is_copied_without_helper_threads(shared_cluster, store_directory, 
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer needs an unlimited address space")
-@mark_known_issue("a helper thread rarely crashes without memory", is_deterministic=False)
+@mark_known_issue("jemalloc crashes if it cannot create the arena of a new thread", is_deterministic=False)
 def test_failed_allocation_is_an_error(shared_cluster, store_directory):
     shared_cluster.write_file(f"{store_directory}/small", b"\n")
     shared_cluster.write_file(f"{store_directory}/large", make_bytes(4 * CHUNK_SIZE))
@@ -41,7 +41,9 @@ def test_failed_allocation_is_an_error(shared_cluster, store_directory):
         resource.prlimit(process.pid, limit, (0, 0))
     _, errors = process.communicate(f"ridge:{store_directory}/large\n".encode())
     check_outcome(process.returncode == -signal.SIGSEGV, False)
-    assert process.returncode == 1 and b"out of memory" in errors
+    # A failed buffer fails one file, and any other failed allocation ends the command.
+    assert process.returncode == (1 if b"ulimit" in errors else 3)
+    assert b"out of memory" in errors
 
 
 # The heap keeps many free blocks of 48 KiB and cannot grow, so exactly the larger allocations fail.
