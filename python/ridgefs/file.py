@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import errno
+import functools
 import io
 import os
 import sys
@@ -12,6 +13,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, SupportsIndex, TypeVar
 
 from fsspec.caching import MMapCache
+from fsspec.implementations.cached import CachingFileSystem
 from fsspec.spec import AbstractBufferedFile
 
 from ridgefs import _binding
@@ -64,6 +66,7 @@ class RawFile(io.RawIOBase):
     # modules and the builtins. So the methods that it calls use only attributes.
     _get_process_id = staticmethod(os.getpid)
     _base_class = io.RawIOBase
+    _map = map
     _SEEK_SET, _SEEK_CUR, _SEEK_END = os.SEEK_SET, os.SEEK_CUR, os.SEEK_END
 
     def __init__(self, fs: RidgeFileSystem, path: str, mode: str, autocommit: bool = True) -> None:
@@ -193,7 +196,9 @@ class RawFile(io.RawIOBase):
     def write(self, data: ReadableBuffer, /) -> int:
         # An append leaves the position at its end. The size is read first, so that no error follows a write.
         offset = self.size if self._is_appending else self._position
-        size = self._file.write(data, offset)
+        # CPython runs signal handlers after a call, but not after an unpacking. After a handler's exception,
+        # a buffer would write `data` again.
+        [size] = self._map(self._file.write, [data], [offset])
         if size > 0:
             self._position = offset + size
         return size
@@ -437,6 +442,20 @@ class _MappedCache(MMapCache):  # type: ignore[misc]
                 self.cache[block_start:block_end] = self.fetcher(block_start, block_end)
                 self.blocks.add(index)
         return bytes(self.cache[start:end])
+
+
+def protect_block_caches_of_references() -> None:
+    """A blockcache above references assigns its cache to fsspec's ReferenceFile, not to a CachingReader."""
+    original_open = CachingFileSystem._open
+
+    @functools.wraps(original_open)
+    def open_file(*arguments: Any, **options: Any) -> Any:
+        file = original_open(*arguments, **options)
+        if getattr(getattr(file, "src_fs", None), "protocol", None) == "ridge":
+            file.cache.__class__ = _MappedCache
+        return file
+
+    CachingFileSystem._open = open_file
 
 
 class CachingReader(AbstractBufferedFile):  # type: ignore[misc]
