@@ -176,6 +176,8 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [801](801-shares-of-shared-state.md) A share of the space, the trash and the audit log for each user
 - [855](855-quota-errors-in-write.md) Quota errors come from `write`
 - [896](896-growth-under-quotas.md) Growth under quotas
+- [925](925-trash-budget.md) A budget for the trash, from the leader's own disk
+- [926](926-correcting-usage-counters.md) `fsck` corrects the usage counters
 
 ## The mount
 
@@ -225,7 +227,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [806](806-no-polling-between-slow-calls.md) No polling for callers that mostly wait
 - [830](830-descendants-of-a-lock-user.md) A lock covers the descendants of its user
 - [865](865-moves-that-no-request-confirms.md) Moves of a directory's node that no request confirms
-- [900](900-stores-beside-a-truncation.md) 900. Mapped stores beside a truncation
+- [900](900-stores-beside-a-truncation.md) Mapped stores beside a truncation
 
 ## Security
 
@@ -276,7 +278,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [810](810-counts-of-a-small-file.md) What a small file costs the metadata nodes (H0, H3, H11)
 - [820](820-where-the-time-goes.md) Where the time goes after the speed work
 - [821](821-checkpoint-runs.md) Checkpoint runs of 5d4209b6 and 7ffb4314
-- [870](870-open-overload-issues.md) 870. Four issues of overload that stay open
+- [870](870-open-overload-issues.md) Four issues of overload that stay open
 - [895](895-cost-of-the-fixes.md) The cost of the bug fixes: checkpoint runs of dd35b1a8 and 7ffb4314
 
 ## Simulation and independent checks
