@@ -41,4 +41,10 @@ Two attempts did not shorten the writers' waits, and were dropped. A wait withou
 | A timeout of 50 s instead of 30 s for resync writes | 25 s | 37 s |
 
 A longer wait would not help that test. With 8 s for each disk operation, its log shows that all 23 concurrent moves time out after 30 s, and that the target is then marked as down
-because one operation has been pending for 62 s. A fix must first make moves succeed, probably with one move at a time for a slow destination. That was not tried.
+because one operation has been pending for 62 s. A fix must first make moves succeed. Three more attempts did not, and were dropped. The test needs 27 files.
+
+| Variant | Files stored with seeds 1 to 6 |
+| --- | --- |
+| One move at a time | 0 to 10. In the log of seed 1, that single move timed out after 30 s |
+| A wait without a bound while rebalancing runs | 0 to 3 |
+| Both | 0 to 10, as with the first alone |
