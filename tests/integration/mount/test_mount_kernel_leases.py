@@ -193,16 +193,19 @@ def test_first_call_asks_no_busy_ancestor(directories, change_ancestor):
     assert statistics.median(counts.total() for counts in request_counts) <= 1, request_counts
 
 
-def test_idle_mount_sends_one_request_for_a_call(directories):
+def test_idle_mount_sends_one_request_for_a_call(shared_cluster, directories, mount_point):
+    """On a shared mount, an earlier test's lookup of a symbolic link would exclude the repeated call."""
+    mount_in_foreground(shared_cluster, mount_point, "-o", "leases")
+    directory = mount_point / directories[0].name
     (directories[0] / DEEP_PATH).mkdir(parents=True)
     (directories[0] / DEEP_PATH / "file").touch()
     request_counts = []
-    with open_descriptor(directories[1], os.O_RDONLY) as descriptor:
-        (directories[1] / DEEP_PATH / "file").stat()
+    with open_descriptor(directory, os.O_RDONLY) as descriptor:
+        (directory / DEEP_PATH / "file").stat()
         for _ in range(5):
             time.sleep(1)
             start_counts = read_request_counts(descriptor)
-            (directories[1] / DEEP_PATH / "file").stat()
+            (directory / DEEP_PATH / "file").stat()
             counts = read_request_counts(descriptor) - start_counts
             request_counts.append(counts["lookup"] + counts["get_inode"])
     # The getxattr that reads the counts has a permission check.
