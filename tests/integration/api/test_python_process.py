@@ -5,6 +5,7 @@ import gc
 import pickle
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -168,6 +169,22 @@ for index in range(50):
     assert records == list(range(len(records))) and len(records) >= record_count, records[-3:]
 """
     assert start_python(shared_cluster, program, store_directory).wait(COMMAND_TIMEOUT_S) == 0
+
+
+def test_threads_share_the_position_of_an_unbuffered_writer(shared_cluster, store_directory):
+    fs, path = connect_file_system(shared_cluster), f"{store_directory}/file"
+    records = [b"%04d\n" % index for index in range(1000)]
+    with fs.open(path, "wb", block_size=0) as file, ThreadPoolExecutor(4) as executor:
+        assert set(executor.map(file.write, records)) == {5}
+    assert sorted(fs.cat_file(path).splitlines(keepends=True)) == records
+
+
+def test_failed_write_keeps_the_position(shared_cluster, store_directory):
+    with connect_file_system(shared_cluster).open(f"{store_directory}/file", "wb", block_size=0) as file:
+        file.seek(1 << 60)
+        with pytest.raises(OSError):
+            file.write(b"x")
+        assert file.tell() == 1 << 60
 
 
 def test_forked_child_reads_a_file_that_a_thread_was_reading(shared_cluster, store_directory):
