@@ -287,6 +287,13 @@ Object write_buffer(PyObject* file, PyObject* arguments) {
   return Object(PyLong_FromSize_t(view.size()));
 }
 
+// A memoryview cannot do this for all data that write_buffer() accepts, such as NumPy's datetime64.
+Object get_buffer_size(PyObject* /*module*/, PyObject* arguments) {
+  PyObject* data = nullptr;
+  parse_tuple(arguments, "O", data);
+  return Object(PyLong_FromSize_t(BufferView(data, PyBUF_SIMPLE).size()));
+}
+
 Object truncate_file(PyObject* file, PyObject* arguments) {
   Py_ssize_t size = 0;
   parse_tuple(arguments, "n", size);
@@ -387,7 +394,7 @@ PyMethodDef make_method(const char* name) {
 }
 
 Object create_module() {
-  static PyMethodDef functions[] = {make_method<connect_client>("connect"), {}};
+  static PyMethodDef functions[] = {make_method<connect_client>("connect"), make_method<get_buffer_size>("get_buffer_size"), {}};
   static PyMethodDef client_methods[] = {make_method<execute_requests>("execute_requests"),
                                          make_method<open_file>("open"),
                                          make_method<open_unnamed_file>("open_unnamed"),

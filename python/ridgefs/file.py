@@ -66,7 +66,8 @@ class RawFile(io.RawIOBase):
     # modules and the builtins. So the methods that it calls use only attributes.
     _get_process_id = staticmethod(os.getpid)
     _base_class = io.RawIOBase
-    _map, _memoryview, _BaseException = map, memoryview, BaseException
+    _get_buffer_size = staticmethod(_binding.get_buffer_size)
+    _map, _BaseException = map, BaseException
     _SEEK_SET, _SEEK_CUR, _SEEK_END = os.SEEK_SET, os.SEEK_CUR, os.SEEK_END
 
     def __init__(self, fs: RidgeFileSystem, path: str, mode: str, autocommit: bool = True) -> None:
@@ -194,7 +195,7 @@ class RawFile(io.RawIOBase):
             read_size *= 4
 
     def write(self, data: ReadableBuffer, /) -> int:
-        size = self._memoryview(data).nbytes
+        size = self._get_buffer_size(data)
         # An append leaves the position at its end. The size is read first, so that no error follows a write.
         offset = self.size if self._is_appending else self._position
         # The position advances before the write releases the GIL, so that another thread writes after it.
@@ -206,7 +207,9 @@ class RawFile(io.RawIOBase):
             # exception, a buffer would write `data` again.
             [size] = self._map(self._file.write, [data], [offset])
         except self._BaseException:
-            self._position = initial_position
+            # Another thread may have written after `data`, and no later write may overwrite that.
+            if self._position == offset + size:
+                self._position = initial_position
             raise
         return size
 

@@ -478,6 +478,14 @@ def test_copy_omits_appends_that_another_thread_has_not_saved(fs, path):
     assert copies and all(map(fs.cat_file(path).startswith, copies))
 
 
+@pytest.mark.parametrize("block_size", [None, 0])
+def test_array_without_a_buffer_format_is_written(fs, path, block_size):
+    times = numpy.arange(4).astype("datetime64[s]")
+    with fs.open(path, "wb", block_size) as file:
+        assert file.write(times) == file.tell() == times.nbytes
+    assert fs.cat_file(path) == times.tobytes()
+
+
 @pytest.mark.parametrize("block_size", [None, 0, 4096])
 def test_numpy_saves_and_loads_an_array(fs, path, block_size):
     expected = numpy.arange(100000)

@@ -187,6 +187,23 @@ def test_failed_write_keeps_the_position(shared_cluster, store_directory):
         assert file.tell() == 1 << 60
 
 
+def test_failed_write_keeps_the_position_after_another_write(shared_cluster, store_directory):
+    """A profile function makes the second write where another thread could, and then fails the first."""
+    fs, path = connect_file_system(shared_cluster), f"{store_directory}/file"
+
+    def interrupt_write(frame, event, _argument):
+        if event == "call" and frame.f_code.co_name == "_file":
+            file.write(b"second")
+            raise InterruptedError
+
+    with fs.open(path, "wb", block_size=0) as file:
+        with pytest.raises(InterruptedError):
+            sys.setprofile(interrupt_write)  # Its exception uninstalls it.
+            file.write(b"first")
+        file.write(b"third-write")
+    assert fs.cat_file(path) == bytes(len(b"first")) + b"secondthird-write"
+
+
 def test_forked_child_reads_a_file_that_a_thread_was_reading(shared_cluster, store_directory):
     program = """
 file, is_reading, has_forked = fs.open(sys.argv[1]), threading.Event(), threading.Event()
