@@ -14,7 +14,10 @@ That takes only two clients. `test_extension_after_a_truncation_has_no_earlier_s
 | Case | Evidence |
 | --- | --- |
 | The store is still lost if a wholly removed page before its own was dirty. `invalidate_inode_pages2_range` waits at that page until the reply, and the later ones stay writable | `test_store_follows_a_truncation_and_another_clients_extension[never-4096]`, which is expected to fail |
-| A store from before the truncation is kept if the kernel gets the extended size in the reply, or if the extension precedes the size request after a kill | By the code, as before |
+| A store from before the truncation is kept if the kernel gets the extended size in the reply, or if the extension precedes the size request after a kill | `test_page_read_beside_a_truncation_restores_no_earlier_store`, which is expected to fail, also on 0.5.0. The case after a kill is by the code |
+
+Under a quota, a truncation can wait for other files' saves between the drop and entering the queue, so a dropped page can be cached again.
+That lost no later store in 8 model-run trials, because such a page read makes the reply fetch the size again. It lengthens the interval of the second case.
 
 A notification for each page would end the first case, but needs a thread for each dirty page.
 Linux does not make either case unavoidable. A lease on the removed range, held until the kernel has applied the reply, would delay the extension and end both.

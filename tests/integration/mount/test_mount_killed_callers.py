@@ -240,6 +240,32 @@ def test_extension_after_a_truncation_has_no_earlier_stores(cluster, mount_point
         assert mapping[:] == b"x".ljust(2 * PAGE_SIZE, b"\0")
 
 
+@mark_known_issue("a page read gives a truncation's reply the extended size", is_deterministic=False)
+def test_page_read_beside_a_truncation_restores_no_earlier_store(cluster, mount_point):
+    """A paused reader delays the end of the truncation's handler until another client extends the file."""
+    old_size = 1 << 20
+    reader_process = mount_in_foreground(cluster, mount_point)
+    path = cluster.mount() / "file"
+    other_path, observer_path = (cluster.mount("-o", "noleases") / "file" for _ in range(2))
+    os.truncate(path, old_size)
+    read_source = "mapping[-1]; input()"
+    with (start_python(CALLER_SCRIPT, path, f"{MAP}; mapping[{PAGE_SIZE}] = ord('y')", read_source) as mapper,
+          start_python(CALLER_SCRIPT, path, "", "os.ftruncate(descriptor, 1); print(); input()") as caller,
+          open_descriptor(other_path, os.O_RDWR) as other_descriptor,
+          open_descriptor(mount_point / "file", os.O_RDONLY) as reader_descriptor):
+        assert caller.stdout.readline() == mapper.stdout.readline() == "ready\n"
+        assert os.pread(reader_descriptor, 1, 0) == b"x"
+        with pause_processes(reader_process.pid), ThreadPoolExecutor(1) as executor:
+            print(file=caller.stdin, flush=True)
+            wait_until(lambda: observer_path.stat().st_size == 1, "the truncation is committed")
+            extension = executor.submit(os.ftruncate, other_descriptor, old_size)
+            wait_until(lambda: observer_path.stat().st_size == old_size, "the extension is committed")
+            print(file=mapper.stdin, flush=True)
+            assert [caller.stdout.readline() for _ in range(2)] == ["calling\n", "\n"]
+        extension.result()
+    check_outcome(cluster.read_file("/file")[PAGE_SIZE], 0)
+
+
 MAX_SEEKING_THREAD_COUNT = 8  # Of the 16 refresh threads.
 STAT_SCRIPT = f"""
 import os, sys, threading
