@@ -257,7 +257,11 @@ void apply_link_change(Namespace& services, RequestContext& context, Inode& inod
   if (links.empty()) {
     inode.former_directory_id = change.removed_link->directory_id;
     // A client that has crashed must not block the quota for its whole retention.
-    inode.size_at_unlink = services.lifetime.has_known_live_open(inode.id) ? 0 : inode.contents.layout.size;
+    // Before format version 6, clients would report the close only after seconds.
+    const bool is_charged =
+        is_feature_enabled(Feature::kFormatVersion6, services.shard.get_map().format_version) &&
+        services.lifetime.has_known_live_open(inode.id);
+    inode.size_at_unlink = is_charged ? 0 : inode.contents.layout.size;
     services.lifetime.release_unlinked(context.transaction, inode);
     return;
   }

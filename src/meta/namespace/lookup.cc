@@ -22,8 +22,9 @@ bool can_lease_directory(Shard& shard, const Caller& caller, const Inode& direct
 }
 
 // True for a removed file that quotas no longer count, because it was closed.
-bool has_ended_charge(const Inode& inode) {
-  return inode.links.empty() && !inode.is_linkable && inode.size_at_unlink > 0;
+bool has_ended_charge(const Shard& shard, const Inode& inode) {
+  return inode.links.empty() && !inode.is_linkable && inode.size_at_unlink > 0 &&
+         is_feature_enabled(Feature::kFormatVersion6, shard.get_map().format_version);
 }
 
 std::optional<LeaseGrant> lease_inode(Shard& shard, RequestContext& context, const Inode& inode,
@@ -69,7 +70,8 @@ Result<InodeReply> load_and_open(Namespace& services, const Identity& identity, 
     services.lifetime.record_lease(context, inode_id);
     open.access |= kReadAccess;
   }
-  if (restore_charge(inode, open)) services.shard.get_inodes().store_layout(context.transaction, inode);
+  if (restore_charge(services.shard, inode, open))
+    services.shard.get_inodes().store_layout(context.transaction, inode);
   InodeReply reply = open_inode(services, context, inode, open);
   if (lease && reply.layout && (open.access & kReadAccess) != 0 && open.chunk_limit == 0)
     reply.chunks = services.files.list_chunks(context.transaction, inode, 1);
@@ -95,13 +97,13 @@ Status check_open(Namespace& services, RequestContext& context, const Inode& ino
   }
   RIDGE_TRY(check_access(context.caller, inode, open.access));
   if (!open.should_keep_open || inode.type != FileType::kRegular) return {};
-  if (has_ended_charge(inode))
+  if (has_ended_charge(services.shard, inode))
     RIDGE_TRY(services.shard.get_quotas().check_uncharged_bytes(context.transaction, inode));
   return services.lifetime.register_session(context);
 }
 
-bool restore_charge(Inode& inode, const OpenOptions& open) {
-  if (!open.should_keep_open || !has_ended_charge(inode)) return false;
+bool restore_charge(const Shard& shard, Inode& inode, const OpenOptions& open) {
+  if (!open.should_keep_open || !has_ended_charge(shard, inode)) return false;
   inode.size_at_unlink = 0;
   return true;
 }

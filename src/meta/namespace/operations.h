@@ -54,7 +54,7 @@ Task<Status> check_no_cycle(Namespace& services, Plan& plan, InodeId moved_id, I
 // The checks of opening an existing inode. It may activate the session, and changes nothing else.
 Status check_open(Namespace& services, RequestContext& context, const Inode& inode, const OpenOptions& open);
 // Makes quotas count a removed file again, after check_open(). Returns true if the caller must store it.
-bool restore_charge(Inode& inode, const OpenOptions& open);
+bool restore_charge(const Shard& shard, Inode& inode, const OpenOptions& open);
 // Opens the inode, which has passed check_open() or is new, and describes it.
 InodeReply open_inode(Namespace& services, RequestContext& context, const Inode& inode,
                       const OpenOptions& open);

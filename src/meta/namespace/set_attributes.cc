@@ -53,7 +53,7 @@ Result<Inode> load_changed_inode(Namespace& services, RequestContext& context,
     RIDGE_TRY(check_policy_placement(*request.change.policy, services.shard.get_map()));
   }
   RIDGE_TRY(check_open(services, context, inode, request.open));
-  restore_charge(inode, request.open);
+  restore_charge(services.shard, inode, request.open);
   const Permissions old_permissions = get_permissions(inode);
   RIDGE_TRY(apply_attribute_change(context.caller, request.change, context.now, inode));
   if (may_add_readers(old_permissions, get_permissions(inode)))

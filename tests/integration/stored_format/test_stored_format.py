@@ -172,6 +172,26 @@ def test_replacement_of_an_ended_conversion_counts_as_a_mirror(cluster: Cluster)
     assert cluster.read_file("/1") == b"x" * 100_000
 
 
+@pytest.mark.parametrize("cluster", ["0.5.0-ended-conversion"], indirect=True)
+def test_quotas_count_open_unlinked_files_only_after_the_finalization(cluster: Cluster) -> None:
+    """Clients of format version 5 report closes late, so each rewrite would wait for the charge to end."""
+    cluster.run("mkdir", "ridge:/limited")
+    cluster.run("quota", "set", "ridge:/limited", "--bytes", "1M")
+    path = cluster.mount() / "limited/file"
+
+    def measure_unlinked_file() -> int:
+        with open(path, "wb", buffering=0) as file:
+            file.write(b"x" * 1000)
+            os.fsync(file.fileno())
+            path.unlink()
+            with open(f"/proc/self/fd/{file.fileno()}", "rb"):
+                return cluster.run_json("quota", "get", "ridge:/limited")[0]["used_bytes"]
+
+    assert measure_unlinked_file() == 0
+    cluster.run("upgrade", "finalize")
+    wait_until(lambda: measure_unlinked_file() >= 1000, "the shard counts an open unlinked file")
+
+
 def test_retained_snapshot_is_restored(cluster: Cluster) -> None:
     server = cluster.get_layout("/parity/overwritten")["mirrors"][0]["servers"][0]
     cluster.run_local("kill", server)
