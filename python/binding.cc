@@ -394,7 +394,8 @@ PyMethodDef make_method(const char* name) {
 }
 
 Object create_module() {
-  static PyMethodDef functions[] = {make_method<connect_client>("connect"), make_method<get_buffer_size>("get_buffer_size"), {}};
+  static PyMethodDef functions[] = {
+      make_method<connect_client>("connect"), make_method<get_buffer_size>("get_buffer_size"), {}};
   static PyMethodDef client_methods[] = {make_method<execute_requests>("execute_requests"),
                                          make_method<open_file>("open"),
                                          make_method<open_unnamed_file>("open_unnamed"),
