@@ -1,6 +1,6 @@
 # 870. Four issues of overload that stay open
 
-Each now has a test that is expected to fail. None has a small and safe fix.
+Each got a test that was expected to fail. The [debt](bugs/debt-stalls-capped-job.md) and the [check](bugs/long-steps-of-a-target-check.md) were fixed later.
 
 | Issue | Test | Why it stays |
 | --- | --- | --- |

@@ -20,9 +20,53 @@ bool has_blob_on(const Chunk& chunk, const TargetSet& target_ids) {
 constexpr size_t kGroupSuffixSize = sizeof(InodeId) + sizeof(ChunkIndex);
 constexpr uint64_t kScanStepBytes = RIDGE_STEP_SIZE(kStepRecordBytes / kKiB) * kKiB;
 constexpr Duration kScanStepTime = 200ms;
+constexpr uint64_t kSmallInodeBytes = 128;
+constexpr uint64_t kScanTurnBytes = RIDGE_STEP_SIZE(16) * kSmallInodeBytes;
 
-// One call of FileState::scan_target_chunks(). An offset counts the inodes or the chunks of a group.
+struct PendingGroup {
+  ChunkGroup group;
+  uint64_t slice_mask = 0;
+  uint64_t offset = 0;  // Counts the inodes or the chunks of the group.
+};
+
+// A scan that ends inside a group appends the next offset in it to the cursor of the TargetIndex.
+std::string make_scan_cursor(const PendingGroup& pending) {
+  return make_key(pending.group.first_inode_id, pending.group.first_chunk_index) +
+         static_cast<char>(pending.offset);
+}
+
+// Returns the next few groups, and advances `cursor` past them.
+std::vector<PendingGroup> find_pending_groups(FileState& state, Transaction& transaction,
+                                              const TargetSet& target_ids, std::string& cursor) {
+  const std::string start_cursor = cursor;
+  cursor.resize(std::min(cursor.size(), kGroupSuffixSize));
+  std::vector<PendingGroup> groups;
+  for (const auto [group, slice_mask] : state.target_index.find_groups(
+           transaction, target_ids, cursor, state.statistics.scanned_record_count)) {
+    const bool is_continued =
+        start_cursor.size() > kGroupSuffixSize &&
+        start_cursor.starts_with(make_key(group.first_inode_id, group.first_chunk_index));
+    groups.push_back(
+        {group, slice_mask, is_continued ? uint64_t{static_cast<uint8_t>(start_cursor.back())} : 0});
+  }
+  return groups;
+}
+
+// The part of a scan that runs without a suspension.
 struct TargetScanStep {
+  // Returns the groups that are left for the next step.
+  std::span<PendingGroup> scan_groups(std::span<PendingGroup> groups) {
+    for (; !groups.empty(); groups = groups.subspan(1)) {
+      PendingGroup& pending = groups.front();
+      if (const std::optional<uint64_t> offset =
+              scan_group(pending.group, pending.slice_mask, pending.offset)) {
+        pending.offset = *offset;
+        break;
+      }
+    }
+    return groups;
+  }
+
   // Returns the offset at which the next step continues, or nullopt at the end of the group.
   std::optional<uint64_t> scan_group(ChunkGroup group, uint64_t slice_mask, uint64_t offset) {
     const bool has_first_chunks = group.first_chunk_index == 0;
@@ -55,9 +99,10 @@ struct TargetScanStep {
   uint64_t scan_later_chunks(ChunkGroup group, uint64_t offset, uint64_t end_offset) {
     std::vector<Inode> inodes = scan_inodes(group, 0, 1).inodes;
     if (inodes.empty()) return end_offset;
-    ChunkTable::Page page =
-        state.chunks.scan_chunks(transaction, inodes.front(), group.first_chunk_index + offset,
-                                 group.first_chunk_index + end_offset, SIZE_MAX, max_record_bytes);
+    // Each step decodes the inode again, so it reads at least as many bytes of chunks.
+    ChunkTable::Page page = state.chunks.scan_chunks(
+        transaction, inodes.front(), group.first_chunk_index + offset, group.first_chunk_index + end_offset,
+        SIZE_MAX, std::max(max_record_bytes, record_bytes));
     state.statistics.scanned_record_count += page.chunks.size();
     for (const Chunk& chunk : page.chunks) record_bytes += estimate_record_size(chunk);
     add_file(inodes.front(), std::move(page.chunks));
@@ -66,8 +111,9 @@ struct TargetScanStep {
 
   InodeTable::Page scan_inodes(ChunkGroup group, uint64_t offset, uint64_t end_offset) {
     const uint64_t first_id = to_integer(group.first_inode_id);
-    InodeTable::Page page = state.shard.get_inodes().scan(transaction, InodeId{first_id + offset},
-                                                          InodeId{first_id + end_offset}, SIZE_MAX);
+    InodeTable::Page page =
+        state.shard.get_inodes().scan(transaction, InodeId{first_id + offset}, InodeId{first_id + end_offset},
+                                      divide_rounding_up(max_record_bytes - record_bytes, kSmallInodeBytes));
     state.statistics.scanned_record_count += page.inodes.size();
     record_bytes += page.encoded_bytes;
     return page;
@@ -125,21 +171,33 @@ std::optional<Inode> FileState::find_file(Transaction& transaction, InodeId inod
 
 std::vector<FileChunks> FileState::scan_target_chunks(Transaction& transaction, const TargetSet& target_ids,
                                                       std::string& cursor, uint64_t max_record_bytes) {
-  // A step that ended inside a group has appended the next offset in it to the cursor of the TargetIndex.
-  const std::string start_cursor = cursor;
-  cursor.resize(std::min(cursor.size(), kGroupSuffixSize));
+  std::vector<PendingGroup> groups = find_pending_groups(*this, transaction, target_ids, cursor);
   TargetScanStep step{*this, transaction, target_ids, std::min(max_record_bytes, kScanStepBytes)};
-  for (const auto [group, slice_mask] :
-       target_index.find_groups(transaction, target_ids, cursor, statistics.scanned_record_count)) {
-    const std::string suffix = make_key(group.first_inode_id, group.first_chunk_index);
-    const bool is_continued = start_cursor.size() > kGroupSuffixSize && start_cursor.starts_with(suffix);
-    const uint64_t first_offset = is_continued ? static_cast<uint8_t>(start_cursor.back()) : 0;
-    if (const std::optional<uint64_t> next_offset = step.scan_group(group, slice_mask, first_offset)) {
-      cursor = suffix + static_cast<char>(*next_offset);
-      break;
-    }
-  }
+  if (const std::span<PendingGroup> rest = step.scan_groups(groups); !rest.empty())
+    cursor = make_scan_cursor(rest.front());
   return std::move(step.files);
+}
+
+// The turns share one search of the index, which can cost more than several of them.
+Task<std::vector<FileChunks>> FileState::scan_target_chunks_in_turns(const TargetSet& target_ids,
+                                                                     std::string& cursor,
+                                                                     uint64_t max_record_bytes) {
+  co_await shard.wait_for_scan_turn();
+  std::vector<PendingGroup> groups =
+      find_pending_groups(*this, *BackgroundTransaction(leadership), target_ids, cursor);
+  std::span<PendingGroup> rest = groups;
+  std::vector<FileChunks> files;
+  for (uint64_t record_bytes = 0;
+       !rest.empty() && record_bytes < std::min(max_record_bytes, kScanStepBytes);) {
+    co_await shard.wait_for_scan_turn();
+    const BackgroundTransaction transaction(leadership);
+    TargetScanStep step{*this, *transaction, target_ids, kScanTurnBytes};
+    rest = step.scan_groups(rest);
+    record_bytes += step.record_bytes;
+    std::ranges::move(step.files, std::back_inserter(files));
+  }
+  if (!rest.empty()) cursor = make_scan_cursor(rest.front());
+  co_return files;
 }
 
 void FileState::claim_blobs(Transaction& transaction, std::span<const BlobRef> blobs) {

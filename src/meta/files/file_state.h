@@ -54,6 +54,9 @@ struct FileState {
   // `cursor` as TargetIndex::scan_groups() does. It stops early after `max_record_bytes`.
   std::vector<FileChunks> scan_target_chunks(Transaction& transaction, const TargetSet& target_ids,
                                              std::string& cursor, uint64_t max_record_bytes = UINT64_MAX);
+  // The same, in short scan turns of the shard. A file may appear in several consecutive entries.
+  Task<std::vector<FileChunks>> scan_target_chunks_in_turns(const TargetSet& target_ids, std::string& cursor,
+                                                            uint64_t max_record_bytes);
   // Makes blobs that passed GrantTable::check_claim() live. Those that the transaction does not attach are
   // deleted. Their targets are in the connection's map.
   void claim_blobs(Transaction& transaction, std::span<const BlobRef> blobs);

@@ -8,6 +8,3 @@ set_tests_properties(known_issue_enospc_beside_slow_disk PROPERTIES
 add_test(NAME known_issue_slow_leader COMMAND files_test --gtest_also_run_disabled_tests
          --gtest_filter=Latency.DISABLED_NodeWithoutCpuTimeStopsLeading)
 set_tests_properties(known_issue_slow_leader PROPERTIES PASS_REGULAR_EXPRESSION "the slow node still leads")
-add_test(NAME known_issue_long_check_steps COMMAND files_test --gtest_also_run_disabled_tests
-         --gtest_filter=Latency.DISABLED_CheckOfARestartedTargetHasShortSteps)
-set_tests_properties(known_issue_long_check_steps PROPERTIES PASS_REGULAR_EXPRESSION "a read waits for a long step")

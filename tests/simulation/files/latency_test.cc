@@ -31,7 +31,7 @@ class Latency : public FileCluster {
 };
 
 // A step takes no simulated time, so its records stand for the CPU time that a read of one record waits.
-SIMULATION_TEST_F(Latency, DISABLED_CheckOfARestartedTargetHasShortSteps) {
+SIMULATION_TEST_F(Latency, CheckOfARestartedTargetHasShortSteps) {
   constexpr uint64_t kFileCount = 1000;
   constexpr uint64_t kMaxStepRecordCount = 32;
   co_await start_cluster({.meta_count = 1, .storage_count = 1, .shard_count = 1});
@@ -39,10 +39,11 @@ SIMULATION_TEST_F(Latency, DISABLED_CheckOfARestartedTargetHasShortSteps) {
   const uint64_t initial_count = (co_await get_counters()).statistics.scanned_record_count;
   cluster->get_host("storage-0").kill();
   cluster->start_node("storage-0");
-  // Each step waits for an answer of the target, which then takes longer than a poll.
-  get_simulator().get_network().set_send_rate("storage-0", 10 * kKiB);
+  // Beside a reader the scan pauses after each step, and that pause then takes longer than a poll.
+  get_simulator().get_network().set_latency({1us, 1us});
   uint64_t max_step_count = 0;
   for (uint64_t count = initial_count; count < initial_count + kFileCount;) {
+    CO_ASSERT_OK(co_await client->get_namespace().get_inode({}, kRootInode));
     const uint64_t new_count = (co_await get_counters()).statistics.scanned_record_count;
     max_step_count = std::max(max_step_count, new_count - std::exchange(count, new_count));
   }

@@ -9,7 +9,7 @@ namespace ridge {
 namespace {
 
 constexpr Duration kFailedPassDelay = 500ms;
-// A request can wait for one step, so routine steps are short.
+// A request can wait while the results of one step are applied, so routine steps are short.
 constexpr uint64_t kRoutineStepBytes = 32 * kKiB;
 
 using PassKind = MapTracker::PassKind;
@@ -89,11 +89,13 @@ Task<bool> HealthScanner::run_pass(PassKind kind, MapTracker::Pass pass) {
   std::string cursor = BackgroundTransaction(state_.leadership)->get(make_cursor_key(kind)).value_or("");
   bool is_complete = true;
   do {
-    co_await (kind == PassKind::kRoutine ? state_.shard.wait_for_scan_turn()
-                                         : state_.leadership.yield_to_requests());
-    const std::vector<FileChunks> files =
-        state_.scan_target_chunks(*BackgroundTransaction(state_.leadership), pass.target_ids, cursor,
-                                  kind == PassKind::kRoutine ? kRoutineStepBytes : UINT64_MAX);
+    std::vector<FileChunks> files;
+    if (kind == PassKind::kRoutine) {
+      files = co_await state_.scan_target_chunks_in_turns(pass.target_ids, cursor, kRoutineStepBytes);
+    } else {
+      co_await state_.leadership.yield_to_requests();
+      files = state_.scan_target_chunks(*BackgroundTransaction(state_.leadership), pass.target_ids, cursor);
+    }
     const auto list_verified_blobs = [&](const Chunk& chunk) {
       std::vector<SizedBlob> blobs =
           pass.verified_target_ids.empty() ? std::vector<SizedBlob>() : list_blobs(chunk);
