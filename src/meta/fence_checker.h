@@ -3,12 +3,13 @@
 #include <absl/container/btree_map.h>
 
 #include "cluster/connection.h"
-#include "protocol/session_messages.h"
+#include "meta/fence_messages.h"
 
 namespace ridge {
 
-// Confirms that a session still holds its locks on other shards. Each confirmation renews them there,
-// so it is valid for a part of the session timeout, however long the client's request was delayed.
+// Confirms that a session still holds its locks on other shards, and caches that for a part of the session
+// timeout. The lock's shard recalls the confirmation before another owner gets the lock. Before format
+// version 6, it renews the lock instead (journal/920-recalled-fence-confirmations.md).
 class FenceChecker {
  public:
   FenceChecker(ShardId shard_id, ClusterConnection& connection, Duration session_timeout)
@@ -18,13 +19,19 @@ class FenceChecker {
   // success holds only until the caller suspends.
   Task<Status> confirm_fences(const RequestHeader& header);
 
+  // Also makes the confirmations that are in flight start again.
+  void erase_confirmations(const RecallFencesRequest& request);
+
  private:
+  Task<Result<EmptyReply>> request_confirmation(SessionId session_id, SessionFence fence);
+
   const ShardId shard_id_;
   ClusterConnection& connection_;
   const Duration validity_period_;
   // The flag is set if the fence's own session asked. That confirmation ends when the session closes, so it
   // does not hold for the next mount, a command or a tree job.
   absl::btree_map<std::pair<SessionFence, bool>, TimePoint> expiry_times_;
+  uint64_t recall_count_ = 0;
 };
 
 }  // namespace ridge

@@ -1,5 +1,7 @@
 #include "meta/lock_holders.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/format_version.h"
 #include "base/simulation_hooks.h"
 #include "meta/records.h"
@@ -10,6 +12,7 @@ namespace ridge {
 namespace {
 
 constexpr size_t kMaxListedForgottenCount = 16384;
+constexpr Duration kRecallTimeout = 5s;
 
 struct ForgottenHolder {
   SessionId session_id{};
@@ -97,6 +100,58 @@ Status LockHolders::renew_fence(Transaction& transaction, const SessionFence& fe
   return {};
 }
 
+Status LockHolders::add_caching_shard(Transaction& transaction, const CacheFenceRequest& request) {
+  const SessionId session_id = request.fence.session_id;
+  RIDGE_TRY(check_fence(request.fence));
+  if (recalled_ids_.contains(session_id))
+    return make_error(ErrorCode::kBusy, "another owner is taking a lock of session {}", session_id);
+  // A command or a tree job outlives the mount, and must not keep its locks.
+  if (const auto successor = successor_ids_.find(session_id);
+      request.session_id == session_id ||
+      (successor != successor_ids_.end() && successor->second == request.session_id))
+    RIDGE_TRY(renew_fence(transaction, request.fence, request.session_id));
+  // The reply waits for the commit that has added the shard.
+  transaction.get(make_key(KeyPrefix::kExtended, ExtendedKey::kLockHolder, session_id));
+  std::vector<ShardId>& shard_ids = records_.at(session_id).caching_shard_ids;
+  if (std::ranges::count(shard_ids, request.requester_id) == 0) {
+    shard_ids.push_back(request.requester_id);
+    write_record(transaction, session_id);
+  }
+  return {};
+}
+
+bool LockHolders::has_cached_fences(SessionId session_id) const {
+  const auto entry = records_.find(session_id);
+  return entry != records_.end() && !entry->second.caching_shard_ids.empty();
+}
+
+Task<> LockHolders::recall_fences(absl::btree_set<SessionId> session_ids) {
+  RIDGE_RECORD_BRANCH("fence confirmations recalled");
+  recalled_ids_.insert(session_ids.begin(), session_ids.end());
+  const absl::Cleanup end_recall = [&] {
+    for (const SessionId session_id : session_ids) recalled_ids_.erase(recalled_ids_.find(session_id));
+  };
+  absl::btree_map<ShardId, std::vector<SessionId>> session_ids_by_shard;
+  for (const SessionId session_id : session_ids) {
+    if (!has_cached_fences(session_id)) continue;
+    for (const ShardId shard_id : records_.at(session_id).caching_shard_ids)
+      session_ids_by_shard[shard_id].push_back(session_id);
+  }
+  TaskGroup recalls;
+  for (auto& [shard_id, cached_ids] : session_ids_by_shard)
+    recalls.spawn(recall_from_shard(shard_id, {shard_.get_id(), std::move(cached_ids)}));
+  co_await with_timeout(kRecallTimeout, recalls.join());
+}
+
+Task<> LockHolders::recall_from_shard(ShardId shard_id, RecallFencesRequest request) {
+  if (!co_await shard_.get_connection().call_shard(shard_id, request)) co_return;
+  const BackgroundTransaction transaction(shard_.get_leadership());
+  for (const SessionId session_id : request.session_ids) {
+    if (has_cached_fences(session_id) && std::erase(records_.at(session_id).caching_shard_ids, shard_id) > 0)
+      write_record(*transaction, session_id);
+  }
+}
+
 bool LockHolders::is_expired(SessionId session_id) const {
   const auto renewal = renewal_times_.find(session_id);
   return !shard_.is_session_alive(session_id) &&
@@ -138,6 +193,7 @@ void LockHolders::erase_holder(Transaction& transaction, SessionId session_id, b
   for (std::string& key : keys) transaction.erase(std::move(key));
   records_.erase(session_id);
   renewal_times_.erase(session_id);
+  successor_ids_.erase(session_id);
 }
 
 std::vector<std::pair<SessionFence, LockHolders::Record>> LockHolders::list_forgotten_holders(

@@ -3,7 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include "protocol/session_messages.h"
+#include "meta/fence_messages.h"
 #include "replica/transaction.h"
 
 namespace ridge {
@@ -38,6 +38,8 @@ class LockHolders {
     // Both are for the locks with a user, since format version 6.
     std::vector<UserLoss> user_losses;
     uint64_t user_recovery_count = 0;  // Since the last recovery of a lock without a user.
+    // The shards that may have a confirmation of one of its fences. Since format version 6.
+    std::vector<ShardId> caching_shard_ids;
   };
 
   // Reads the holders in a transaction of its own.
@@ -49,8 +51,17 @@ class LockHolders {
   Status check_fence(const SessionFence& fence) const;
   // After a success, the holder loses no lock for a session timeout, unless it closes its session.
   Status renew_fence(Transaction& transaction, const SessionFence& fence, SessionId caller_session_id);
-  // True if other owners may take the session's locks.
+  // It renews the fence only for its own session and for its successor. Returns kBusy during a recall.
+  Status add_caching_shard(Transaction& transaction, const CacheFenceRequest& request);
+  // The session `successor_id` is the next mount at the path of the holder `session_id`.
+  void set_successor(SessionId session_id, SessionId successor_id) {
+    successor_ids_[session_id] = successor_id;
+  }
+  // True if other owners may take the session's locks, once no shard caches its fences.
   bool is_expired(SessionId session_id) const;
+  bool has_cached_fences(SessionId session_id) const;
+  // Afterwards has_cached_fences() is false for `session_ids`, unless a shard has not answered in time.
+  Task<> recall_fences(absl::btree_set<SessionId> session_ids);
 
   // `record` is used if the session is no holder yet.
   void add_holder(Transaction& transaction, SessionId session_id, Record record);
@@ -67,10 +78,13 @@ class LockHolders {
 
  private:
   void write_record(Transaction& transaction, SessionId session_id) const;
+  Task<> recall_from_shard(ShardId shard_id, RecallFencesRequest request);
 
   Shard& shard_;
   absl::btree_map<SessionId, Record> records_;
   absl::btree_map<SessionId, TimePoint> renewal_times_;  // Of the holders with `is_renewed_without_session`.
+  absl::btree_map<SessionId, SessionId> successor_ids_;
+  absl::btree_multiset<SessionId> recalled_ids_;  // The arguments of the running calls of recall_fences().
 };
 
 }  // namespace ridge

@@ -207,6 +207,22 @@ Task<> Shard::wait_until_revealable(Task<> commit, PendingResult result) {
     co_await acknowledgement_gate_->wait_before_acknowledgement();
 }
 
+Task<Result<EmptyReply>> Shard::handle_recall_fences(const Identity& /*identity*/,
+                                                     RecallFencesRequest request) {
+  fence_checker_.erase_confirmations(request);
+  // The commit shows that no later leader has confirmations.
+  leadership_.begin_transaction();
+  // As for a replay, it is unknown which inodes have changed.
+  const LeaseTable::Dependencies dependencies = leases_.finish_request(/*is_replay=*/true);
+  co_await leadership_.commit_transaction();
+  TaskGroup waits;
+  waits.spawn(leases_.wait_for_barrier(dependencies.barrier));
+  for (const InodeId inode_id : dependencies.invalidated_inode_ids)
+    waits.spawn(leases_.wait_for_invalidation(inode_id, SessionId{}));
+  co_await waits.join();
+  co_return EmptyReply{};
+}
+
 Task<Result<std::string>> Shard::run_encoded_mutation(const Identity& identity, const RequestHeader& header,
                                                       InodeId subject_id, RequestBody<std::string> body,
                                                       ReplyBarrier* barrier) {

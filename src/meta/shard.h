@@ -108,6 +108,8 @@ class Shard {
   // Returns kPermissionDenied if `caller` has a user key and may not search a directory above the inode.
   Task<Status> check_reachability(const Caller& caller, InodeId inode_id);
 
+  Task<Result<EmptyReply>> handle_recall_fences(const Identity& identity, RecallFencesRequest request);
+
   // While `status` is an error, run_mutation() and run_read() return it without running their bodies.
   void set_admission_status(Status status) { admission_status_ = std::move(status); }
 

@@ -92,6 +92,29 @@ std::vector<HeldLock> FileLocks::filter_live_locks(std::vector<HeldLock> locks) 
   return locks;
 }
 
+Status FileLocks::check_revocation(const std::vector<HeldLock>& locks,
+                                   absl::FunctionRef<bool(const HeldLock&)> is_lost,
+                                   SessionIds& cached_ids) const {
+  cached_ids.clear();
+  for (const HeldLock& held : locks) {
+    if (is_lost(held) && shard_.get_lock_holders().has_cached_fences(held.session_id))
+      cached_ids.insert(held.session_id);
+  }
+  if (cached_ids.empty()) return {};
+  return make_error(ErrorCode::kBusy,
+                    "metadata shard {} may still accept changes of the expired lock holder {}",
+                    shard_.get_lock_holders().get_records().at(*cached_ids.begin()).caching_shard_ids.front(),
+                    *cached_ids.begin());
+}
+
+template <typename RunRequest>
+std::invoke_result_t<RunRequest> FileLocks::run_with_recall(RunRequest run_request, SessionIds& cached_ids) {
+  auto reply = co_await run_request();
+  if (cached_ids.empty()) co_return reply;
+  co_await shard_.get_lock_holders().recall_fences(cached_ids);
+  co_return co_await run_request();
+}
+
 void FileLocks::revoke_locks(Transaction& transaction, InodeId inode_id, std::vector<HeldLock>& locks,
                              absl::FunctionRef<bool(const HeldLock&)> is_lost) {
   absl::btree_map<SessionId, std::vector<HeldLock>> revoked_locks;
@@ -124,10 +147,23 @@ void FileLocks::limit_holder_count(Transaction& transaction) {
   }
   std::ranges::sort(candidates);
   candidates.resize(std::min(candidates.size(), kMaxHolderCount - kMinRetainedHolderCount));
+  SessionIds cached_ids;
   for (const auto& [has_locks, creation_time_s, session_id] : candidates) {
+    // Without its record, its locks could be taken without a recall. A later call erases it.
+    if (has_locks && holders.has_cached_fences(session_id)) {
+      cached_ids.insert(session_id);
+      continue;
+    }
     holders.erase_holder(transaction, session_id, has_locks);
     holder_checks_.erase(session_id);
   }
+  if (!cached_ids.empty() && recall_tasks_.size() == 0)
+    recall_tasks_.spawn(recall_fences_after_transaction(std::move(cached_ids)));
+}
+
+Task<> FileLocks::recall_fences_after_transaction(SessionIds session_ids) {
+  co_await yield_now();
+  co_await shard_.get_lock_holders().recall_fences(std::move(session_ids));
 }
 
 void FileLocks::add_holder(RequestContext& context, const RequestHeader& header, const MountIdentity& mount) {
@@ -148,7 +184,8 @@ Task<Result<EmptyReply>> FileLocks::handle_register_holder(const Identity& ident
                                                      });
 }
 
-Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockRequest& request) {
+Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockRequest& request,
+                                         SessionIds& cached_ids) {
   RIDGE_TRY(validate_lock(request.lock));
   Transaction& transaction = context.transaction;
   LockHolders& holders = shard_.get_lock_holders();
@@ -189,9 +226,11 @@ Result<SetLockReply> FileLocks::set_lock(RequestContext& context, const SetLockR
                       request.inode_id, max_lock_count);
   }
   if (!conflict) {
-    revoke_locks(transaction, request.inode_id, new_locks, [&](const HeldLock& held) {
+    const auto is_lost = [&](const HeldLock& held) {
       return is_lock_conflict(held, change) || (is_full && holders.is_expired(held.session_id));
-    });
+    };
+    RIDGE_TRY(check_revocation(new_locks, is_lost, cached_ids));
+    revoke_locks(transaction, request.inode_id, new_locks, is_lost);
   }
   replace_locks(transaction, request.inode_id, old_locks, new_locks);
   if (conflict) {
@@ -215,16 +254,26 @@ Task<Result<EmptyReply>> FileLocks::handle_confirm_fence(const Identity& identit
   co_return co_await shard_.run_read<EmptyReply>(identity, {}, InodeId{}, confirm_fence);
 }
 
+Task<Result<EmptyReply>> FileLocks::handle_cache_fence(const Identity& identity, CacheFenceRequest request) {
+  const auto cache_fence = [&](RequestContext& context) -> Result<EmptyReply> {
+    RIDGE_TRY(shard_.get_lock_holders().add_caching_shard(context.transaction, request));
+    return EmptyReply{};
+  };
+  co_return co_await shard_.run_read<EmptyReply>(identity, {}, InodeId{}, cache_fence);
+}
+
 Task<Result<ListLockHoldersReply>> FileLocks::handle_list_holders(const Identity& identity,
                                                                   ListLockHoldersRequest request) {
   const auto list_holders = [&](RequestContext& context) {
-    const LockHolders& holders = shard_.get_lock_holders();
+    LockHolders& holders = shard_.get_lock_holders();
     ListLockHoldersReply reply;
     for (const auto& [session_id, record] : holders.get_records()) {
       if (request.location_id != 0 && record.mount.location_id == request.location_id &&
-          session_id != context.session_id && record.key_user_id == get_key_user_id(context.caller))
+          session_id != context.session_id && record.key_user_id == get_key_user_id(context.caller)) {
+        holders.set_successor(session_id, context.session_id);
         reply.holders.push_back(
             {holders.get_fence(session_id), record.mount, record.user_id, holds_locks(session_id)});
+      }
     }
     for (const auto& [fence, record] : holders.list_forgotten_holders(
              context.transaction, get_key_user_id(context.caller), request.location_id)) {
@@ -355,8 +404,10 @@ Task<> FileLocks::wait_for_offers(const SetLockRequest& request) {
 Task<Result<SetLockReply>> FileLocks::handle_set_lock(const Identity& identity, SetLockRequest request) {
   co_await wait_for_announced_closes(request.inode_id, {request.header.session_id, request.lock});
   co_await wait_for_offers(request);
+  SessionIds cached_ids;
   const auto set_lock_and_dequeue = [&](RequestContext& context) {
-    Result<SetLockReply> reply = set_lock(context, request);
+    Result<SetLockReply> reply = set_lock(context, request, cached_ids);
+    if (reply.has_error_code(ErrorCode::kBusy)) return reply;  // The waiter keeps its offer.
     if (const std::shared_ptr<LockQueue> queue = find_queue(request.inode_id)) {
       if (reply.has_error_code(ErrorCode::kWouldBlock))
         queue->revoke_offer({context.session_id, request.lock});
@@ -368,8 +419,10 @@ Task<Result<SetLockReply>> FileLocks::handle_set_lock(const Identity& identity, 
   };
   // Releasing a lock needs no permission.
   const InodeId subject_id = request.lock.mode == LockMode::kUnlocked ? InodeId{} : request.inode_id;
-  co_return co_await shard_.run_mutation<SetLockReply>(identity, request.header, subject_id,
-                                                       set_lock_and_dequeue);
+  const auto run_request = [&] {
+    return shard_.run_mutation<SetLockReply>(identity, request.header, subject_id, set_lock_and_dequeue);
+  };
+  co_return co_await run_with_recall(run_request, cached_ids);
 }
 
 std::shared_ptr<FileLocks::HolderCheck> FileLocks::get_holder_check(SessionId session_id) {
@@ -437,21 +490,26 @@ Task<Result<TestLockReply>> FileLocks::handle_test_lock(const Identity& identity
     const std::shared_ptr<Condition> condition = change_conditions_.at(request.inode_id);
     if (!co_await condition->wait_until(deadline)) break;
   }
-  const auto test_and_revoke = [&](RequestContext& context) {
+  SessionIds cached_ids;
+  const auto test_and_revoke = [&](RequestContext& context) -> Result<TestLockReply> {
     const TestLockReply reply = test_lock(context.transaction, request, check_sequence);
     if (reply.conflict) return reply;
     // SQLite recovers a database after this answer.
     const std::vector<HeldLock> old_locks =
         load_locks(context.transaction, request.inode_id, {context.session_id, request.lock});
-    std::vector<HeldLock> new_locks = old_locks;
-    revoke_locks(context.transaction, request.inode_id, new_locks, [&](const HeldLock& held) {
+    const auto is_lost = [&](const HeldLock& held) {
       return is_lock_conflict(held, {context.session_id, request.lock});
-    });
+    };
+    RIDGE_TRY(check_revocation(old_locks, is_lost, cached_ids));
+    std::vector<HeldLock> new_locks = old_locks;
+    revoke_locks(context.transaction, request.inode_id, new_locks, is_lost);
     replace_locks(context.transaction, request.inode_id, old_locks, new_locks);
     return reply;
   };
-  co_return co_await shard_.run_read<TestLockReply>(identity, request.header, request.inode_id,
-                                                    test_and_revoke);
+  const auto run_request = [&] {
+    return shard_.run_read<TestLockReply>(identity, request.header, request.inode_id, test_and_revoke);
+  };
+  co_return co_await run_with_recall(run_request, cached_ids);
 }
 
 void FileLocks::erase_locks(Transaction& transaction, InodeId inode_id) {

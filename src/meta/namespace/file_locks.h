@@ -30,6 +30,7 @@ class FileLocks {
   Task<Result<EmptyReply>> handle_announce_close(const Identity& identity, AnnounceCloseRequest request);
   Task<Result<ConfirmLocksReply>> handle_confirm_locks(const Identity& identity, ConfirmLocksRequest request);
   Task<Result<EmptyReply>> handle_confirm_fence(const Identity& identity, ConfirmFenceRequest request);
+  Task<Result<EmptyReply>> handle_cache_fence(const Identity& identity, CacheFenceRequest request);
   Task<Result<EmptyReply>> handle_register_holder(const Identity& identity,
                                                   RegisterLockHolderRequest request);
   Task<Result<ListLockHoldersReply>> handle_list_holders(const Identity& identity,
@@ -39,6 +40,8 @@ class FileLocks {
   void erase_locks(Transaction& transaction, InodeId inode_id);
 
  private:
+  using SessionIds = absl::btree_set<SessionId>;
+
   // The sequence numbers are those of LockCheckId.
   struct HolderCheck {
     uint64_t requested_sequence = 0;
@@ -50,7 +53,9 @@ class FileLocks {
   std::shared_ptr<HolderCheck> get_holder_check(SessionId session_id);
   // If the reply has `is_unconfirmed`, the holders have been asked to confirm `check_sequence`.
   TestLockReply test_lock(Transaction& transaction, const TestLockRequest& request, uint64_t check_sequence);
-  Result<SetLockReply> set_lock(RequestContext& context, const SetLockRequest& request);
+  // `cached_ids` is that of check_revocation().
+  Result<SetLockReply> set_lock(RequestContext& context, const SetLockRequest& request,
+                                SessionIds& cached_ids);
   bool is_live(const HeldLock& held) const;
   // Returns the locks that decide about `request`: those of its owner, and all conflicting ones or a live
   // one. It may also return others.
@@ -60,12 +65,20 @@ class FileLocks {
                                                const HeldLock& request) const;
   // Returns `locks` without those of expired sessions.
   std::vector<HeldLock> filter_live_locks(std::vector<HeldLock> locks) const;
+  // Returns kBusy if other shards cache the fence of an element of `locks` for which `is_lost` holds. It then
+  // sets `cached_ids` to the holders of those locks.
+  Status check_revocation(const std::vector<HeldLock>& locks,
+                          absl::FunctionRef<bool(const HeldLock&)> is_lost, SessionIds& cached_ids) const;
+  // Calls `run_request`. If that has set `cached_ids`, it recalls those fences, and calls it once more.
+  template <typename RunRequest>
+  std::invoke_result_t<RunRequest> run_with_recall(RunRequest run_request, SessionIds& cached_ids);
   // Moves the elements of `locks` for which `is_lost` holds to their holders' lost locks.
   void revoke_locks(Transaction& transaction, InodeId inode_id, std::vector<HeldLock>& locks,
                     absl::FunctionRef<bool(const HeldLock&)> is_lost);
   bool holds_locks(SessionId session_id) const;
   void add_holder(RequestContext& context, const RequestHeader& header, const MountIdentity& mount);
   void limit_holder_count(Transaction& transaction);
+  Task<> recall_fences_after_transaction(SessionIds session_ids);
   void replace_locks(Transaction& transaction, InodeId inode_id, const std::vector<HeldLock>& old_locks,
                      const std::vector<HeldLock>& new_locks);
   Task<> wait_for_announced_closes(InodeId inode_id, HeldLock lock);
@@ -91,6 +104,7 @@ class FileLocks {
   uint64_t check_sequence_ = 0;
   absl::flat_hash_map<InodeId, std::shared_ptr<LockQueue>> queues_;
   TaskGroup queue_tasks_;
+  TaskGroup recall_tasks_;  // At most one.
 };
 
 }  // namespace ridge

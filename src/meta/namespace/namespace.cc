@@ -86,6 +86,8 @@ void Namespace::add_handlers(RpcService& service) {
   service.add_handler(&file_locks, &FileLocks::handle_announce_close);
   service.add_handler(&file_locks, &FileLocks::handle_confirm_locks);
   service.add_handler(&file_locks, &FileLocks::handle_confirm_fence);
+  service.add_handler(&file_locks, &FileLocks::handle_cache_fence);
+  service.add_handler(&shard, &Shard::handle_recall_fences);
   service.add_handler(&file_locks, &FileLocks::handle_register_holder);
   service.add_handler(&file_locks, &FileLocks::handle_list_holders);
   service.add_handler(&allocator, &InodeAllocator::handle_allocate_run);

@@ -353,7 +353,6 @@ def test_remount_after_the_parent_mount_becomes_shared_fences_a_holder(start_clu
 
 
 @pytest.mark.slow
-@mark_known_issue("a command renews the locks that its mount had at its start", is_deterministic=False)
 def test_running_command_does_not_keep_the_lock_of_a_dead_holder(start_cluster, mount_point):
     cluster = start_cluster(storage_count=1)
     mount_process, directory = mount_in_foreground(cluster, mount_point), cluster.mount()
@@ -376,4 +375,4 @@ def test_running_command_does_not_keep_the_lock_of_a_dead_holder(start_cluster, 
             with contextlib.suppress(subprocess.TimeoutExpired):
                 waiter.wait(1)
                 break
-        check_outcome(waiter.poll(), 0)
+        assert waiter.poll() == 0

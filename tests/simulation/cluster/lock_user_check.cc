@@ -14,15 +14,12 @@ const Credentials kIndependentUser{.user_id = 3, .is_prechecked = true};
 
 class LockUserCheck {
  public:
-  LockUserCheck(SimulatedCluster& cluster, Client& client, InodeId directory_id, InodeId locked_id,
-                uint64_t owner_id, Duration session_timeout)
-      : cluster_(cluster),
-        other_names_(client.get_namespace()),
+  LockUserCheck(Client& client, InodeId directory_id, InodeId locked_id, uint64_t owner_id)
+      : other_names_(client.get_namespace()),
         caller_(client.get_connection()),
         directory_id_(directory_id),
         locked_id_(locked_id),
         owner_id_(owner_id),
-        session_timeout_(session_timeout),
         has_user_key_(client.get_role() == Role::kUser) {}
 
   Task<Status> run_check() {
@@ -43,8 +40,6 @@ class LockUserCheck {
     const auto entry = co_await other_names_.lookup({}, tree_id, "entry");
     EXPECT_FALSE(entry.has_error_code(ErrorCode::kNotFound) || entry.has_error_code(ErrorCode::kStaleHandle))
         << "change after a lost lock: by a tree job";
-    // The session has not stopped at its close, as a mount does, so its own confirmations must expire.
-    co_await sleep_by_meta_clocks(session_timeout_ / 3);
     EXPECT_FALSE(co_await change_directory(kLockUser)) << "change after a lost lock: by its user";
     EXPECT_FALSE(co_await change_directory(kDelegate)) << "change after a lost lock: by a delegate";
     // All locks of a user key belong to one user.
@@ -61,19 +56,6 @@ class LockUserCheck {
         .mode = LockMode::kExclusive, .owner_id = offset, .begin_offset = offset, .end_offset = offset + 1};
   }
 
-  // Returns when the clock of each metadata node has advanced by `duration`. This host's may be faster.
-  Task<> sleep_by_meta_clocks(Duration duration) {
-    std::vector<std::pair<const SimulatedClock*, TimePoint>> deadlines;
-    for (const std::string& name : cluster_.get_meta_names()) {
-      const SimulatedClock& clock = cluster_.get_host(name).get_clock();
-      deadlines.emplace_back(&clock, clock.get_time() + duration);
-    }
-    co_await sleep_for(duration);
-    for (const auto& [clock, deadline] : deadlines) {
-      while (clock->get_time() < deadline) co_await sleep_for(deadline - clock->get_time());
-    }
-  }
-
   Task<Result<InodeReply>> change_directory(Credentials user) {
     return names_.set_attributes(std::move(user), directory_id_, {.mode = 0777});
   }
@@ -88,14 +70,12 @@ class LockUserCheck {
     co_return true;
   }
 
-  SimulatedCluster& cluster_;
   NamespaceClient& other_names_;
   ShardCaller caller_;
   NamespaceClient names_{caller_};
   const InodeId directory_id_;
   const InodeId locked_id_;
   const uint64_t owner_id_;
-  const Duration session_timeout_;
   const bool has_user_key_;
   bool has_ended_session_ = false;
   bool is_lock_lost_ = false;
@@ -103,12 +83,10 @@ class LockUserCheck {
 
 }  // namespace
 
-Task<Status> check_lock_users(SimulatedCluster& cluster, Client& client, InodeId directory_id,
-                              InodeId locked_id, uint64_t owner_id, Duration session_timeout) {
+Task<Status> check_lock_users(Client& client, InodeId directory_id, InodeId locked_id, uint64_t owner_id) {
   if (!is_feature_enabled(Feature::kFormatVersion6, client.get_connection().get_map()->format_version))
     co_return {};
-  co_return co_await LockUserCheck(cluster, client, directory_id, locked_id, owner_id, session_timeout)
-      .run_check();
+  co_return co_await LockUserCheck(client, directory_id, locked_id, owner_id).run_check();
 }
 
 }  // namespace ridge

@@ -15,10 +15,8 @@ namespace {
 // another shard.
 class LockWorkload final : public Workload {
  public:
-  LockWorkload(SimulatedCluster& cluster, const Scenario& scenario)
-      : cluster_(cluster),
-        policy_(draw_policy(scenario)),
-        session_timeout_(scenario.cluster.meta.shard.session_timeout) {}
+  explicit LockWorkload(const Scenario& scenario)
+      : policy_(draw_policy(scenario)), session_timeout_(scenario.cluster.meta.shard.session_timeout) {}
 
   Task<Status> create_files(Client& client) override {
     RIDGE_CO_ASSIGN(link_.directory_id, co_await create_directory(client, "lock", policy_));
@@ -74,8 +72,8 @@ class LockWorkload final : public Workload {
       co_return;
     }
     if (draw_boolean(user_check_probability_)) {
-      const Status status = co_await check_lock_users(cluster_, client, user_directory_id_, range_inode_id_,
-                                                      ++owner_count_, session_timeout_);
+      const Status status =
+          co_await check_lock_users(client, user_directory_id_, range_inode_id_, ++owner_count_);
       increment_counter(status ? "operation: locks of several users" : "refusal: locks of several users");
       co_return;
     }
@@ -212,7 +210,6 @@ class LockWorkload final : public Workload {
     co_return co_await release_locks(client);
   }
 
-  SimulatedCluster& cluster_;
   Policy policy_;
   Duration session_timeout_;
   double expiry_probability_ = draw_value({0.0, 0.0, 0.1});
@@ -233,8 +230,8 @@ class LockWorkload final : public Workload {
 
 }  // namespace
 
-std::unique_ptr<Workload> make_lock_workload(SimulatedCluster& cluster, const Scenario& scenario) {
-  return std::make_unique<LockWorkload>(cluster, scenario);
+std::unique_ptr<Workload> make_lock_workload(SimulatedCluster& /*cluster*/, const Scenario& scenario) {
+  return std::make_unique<LockWorkload>(scenario);
 }
 
 }  // namespace ridge

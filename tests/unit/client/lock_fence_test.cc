@@ -41,6 +41,38 @@ class LockFencing : public ClientFixture {
             [&](const MountIdentity&) { return is_earlier_mount_in_use; },
             std::bind_front(&Client::flush_all_files, other_client.get())};
   }
+
+  Task<std::string> get_leader_name(InodeId inode_id) {
+    const Result<std::string> name = co_await cluster.find_leader_name(get_shard_id(inode_id));
+    EXPECT_OK(name);
+    co_return name ? *name : "";
+  }
+
+  // Sets `directory_id` to a new directory whose shard has another leader than that of `file`.
+  Task<Status> make_remote_directory(const OpenFile& file) {
+    const std::string lock_leader_name = co_await get_leader_name(file.get_inode_id());
+    for (int index = 0; index < 100; ++index) {
+      RIDGE_CO_ASSIGN(const InodeReply reply, co_await other_client->get_namespace().make_directory(
+                                                  root_user, kRootInode, std::to_string(index), 0755));
+      directory_id = reply.attributes.inode_id;
+      if (co_await get_leader_name(directory_id) != lock_leader_name) co_return {};
+    }
+    co_return make_error(ErrorCode::kNotFound, "{} leads the shards of all directories", lock_leader_name);
+  }
+
+  Task<Result<InodeReply>> change_directory(Client& changer, uint32_t mode = 0777) {
+    return changer.get_namespace().set_attributes(root_user, directory_id, {.mode = mode});
+  }
+
+  // Returns a client that acts for the processes of `client`.
+  Task<Result<std::unique_ptr<Client>>> connect_command() {
+    RIDGE_CO_ASSIGN(std::unique_ptr<Client> command, co_await connect_client());
+    command->get_shard_caller().get_lock_fences().set_mount_fences(
+        client->get_shard_caller().get_lock_fences().list_fences(root_user.user_id));
+    co_return command;
+  }
+
+  InodeId directory_id{};
 };
 
 SIMULATION_TEST_F(LockFencing, RefusesChangesUntilTheLostLockIsReleased) {
@@ -202,6 +234,93 @@ SIMULATION_TEST_F(LockFencing, NextMountCarriesTheFenceWhileTheEarlierOneIsInUse
   EXPECT_OK(co_await other_client->put_file(root_user, in_root("c"), to_chain("recovered")));
 }
 
+SIMULATION_TEST_F(LockFencing, FencesOtherShardsAlthoughTheClockOfTheLocksShardIsFast) {
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+  CO_ASSERT_OK(co_await make_remote_directory(file));
+  CO_ASSERT_ASSIGN(const std::unique_ptr<Client> next_holder, co_await connect_client());
+  const std::string lock_leader_name = co_await get_leader_name(file.get_inode_id());
+  const std::string directory_leader_name = co_await get_leader_name(directory_id);
+  const bool is_in_use = true;
+  const LockInheritance inheritance = inherit_locks(is_in_use);
+  CO_ASSERT_OK(co_await change_directory(*other_client));
+  // The lock's shard now counts a session timeout in 6 s. The other shard caches its confirmation for 10 s.
+  cluster.get_host(lock_leader_name).get_clock().set_drift(4'000'000);
+  co_await sleep_for(ShardOptions().session_timeout / 5 + 1s);
+  CO_ASSERT_OK(co_await end_session(file));
+  CO_ASSERT_OK(
+      co_await next_holder->get_namespace().set_lock(root_user, file.get_inode_id(), kFirstByteLock));
+  EXPECT_ERROR(co_await change_directory(*other_client), ErrorCode::kIo);
+  EXPECT_EQ(co_await get_leader_name(directory_id), directory_leader_name);
+}
+
+SIMULATION_TEST_F(LockFencing, RecallsTheConfirmationsOfAnEarlierLeader) {
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+  CO_ASSERT_OK(co_await make_remote_directory(file));
+  CO_ASSERT_OK(co_await change_directory(*client));
+  const std::string leader_name = co_await get_leader_name(file.get_inode_id());
+  cluster.get_host(leader_name).kill();
+  cluster.start_node(leader_name);
+  CO_ASSERT_OK(co_await lose_locks(file));
+  EXPECT_ERROR(co_await change_directory(*client), ErrorCode::kIo);
+}
+
+SIMULATION_TEST_F(LockFencing, CommandDoesNotKeepTheLockOfAnEndedMount) {
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+  CO_ASSERT_OK(co_await make_remote_directory(file));
+  CO_ASSERT_ASSIGN(const std::unique_ptr<Client> command, co_await connect_command());
+  CO_ASSERT_OK(co_await end_session(file));
+  CO_ASSERT_OK(co_await change_directory(*command));
+  EXPECT_OK(co_await other_client->get_namespace().set_lock(root_user, file.get_inode_id(), kFirstByteLock));
+  EXPECT_ERROR(co_await change_directory(*command), ErrorCode::kIo);
+}
+
+SIMULATION_TEST_F(LockFencing, NextHolderWaitsForTheLeasesThatHideAChangeOfACommand) {
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+  CO_ASSERT_OK(co_await make_remote_directory(file));
+  CO_ASSERT_ASSIGN(const std::unique_ptr<Client> command, co_await connect_command());
+  CO_ASSERT_OK(co_await change_directory(*command));
+  co_await sleep_for(2s);  // A recently changed inode gets no lease.
+  CO_ASSERT_OK(co_await end_session(file));
+  // This lease holder never acknowledges a recall.
+  const GetInodeRequest request{{.session_id = SessionId{77}}, directory_id, {.should_lease = true}};
+  const TimePoint lease_end_time = get_time() + ShardOptions().lease_validity_period;
+  CO_ASSERT_ASSIGN(const InodeReply leased,
+                   co_await cluster.get_connection().call_shard(get_shard_id(directory_id), request));
+  CO_ASSERT_TRUE(leased.lease.has_value());
+  std::optional<Result<InodeReply>> change_result;
+  TaskGroup change;
+  change.spawn(store_result(change_directory(*command, 0700), change_result));
+  co_await sleep_for(50ms);
+  EXPECT_OK(co_await other_client->get_namespace().set_lock(root_user, file.get_inode_id(), kFirstByteLock));
+  EXPECT_GE(get_time(), lease_end_time);
+  co_await change.join();
+  EXPECT_OK(*change_result);
+}
+
+SIMULATION_TEST_F(LockFencing, WaiterGetsTheLockAfterAFailoverOfTheCachingShard) {
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+  CO_ASSERT_OK(co_await make_remote_directory(file));
+  CO_ASSERT_ASSIGN(const std::unique_ptr<Client> command, co_await connect_command());
+  CO_ASSERT_OK(co_await change_directory(*command));
+  CO_ASSERT_OK(co_await end_session(file));
+  cluster.get_host(co_await get_leader_name(directory_id)).kill();
+  EXPECT_OK(co_await other_client->get_namespace().set_lock(root_user, file.get_inode_id(), kFirstByteLock,
+                                                            /*should_wait=*/true));
+  EXPECT_ERROR(co_await change_directory(*command), ErrorCode::kIo);
+}
+
+SIMULATION_TEST_F(LockFencing, NextMountRenewsTheInheritedLock) {
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+  CO_ASSERT_OK(co_await make_remote_directory(file));
+  CO_ASSERT_ASSIGN(const std::unique_ptr<Client> next_holder, co_await connect_client());
+  CO_ASSERT_OK(co_await end_session(file));
+  const bool is_in_use = true;
+  const LockInheritance inheritance = inherit_locks(is_in_use);
+  CO_ASSERT_OK(co_await change_directory(*other_client));
+  EXPECT_ERROR(co_await next_holder->get_namespace().set_lock(root_user, file.get_inode_id(), kFirstByteLock),
+               ErrorCode::kWouldBlock);
+}
+
 SIMULATION_TEST_F(LockFencing, NextMountCarriesTheFenceAfterTheShardsHaveForgottenHolders) {
   constexpr uint64_t kOtherMountCount = 16500;
   std::set<ShardId> shard_ids;
@@ -255,6 +374,28 @@ SIMULATION_TEST_F(LockFencing, NextMountIsFencedAfterManyOtherMountsHaveEndedWit
   is_in_use = false;
   co_await sleep_for(5s);
   EXPECT_OK(co_await other_client->put_file(root_user, in_root("c"), to_chain("recovered")));
+}
+
+SIMULATION_TEST_F(LockFencing, RecallsTheConfirmationsOfAHolderBeforeForgettingIt) {
+  constexpr uint64_t kOtherMountCount = 16500;
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+  CO_ASSERT_OK(co_await make_remote_directory(file));
+  CO_ASSERT_ASSIGN(const std::unique_ptr<Client> command, co_await connect_command());
+  CO_ASSERT_ASSIGN(const Attributes shared,
+                   co_await other_client->put_file(root_user, in_root("b"), ByteChain()));
+  CO_ASSERT_EQ(get_shard_id(shared.inode_id), get_shard_id(file.get_inode_id()));
+  ClusterConnection& connection = other_client->get_connection();
+  for (uint64_t index = 1; index <= kOtherMountCount; ++index) {
+    if (index == 1 || index == kOtherMountCount / 2) co_await sleep_for(2 * ShardOptions().session_timeout);
+    // The shard forgets its oldest holders within the next 200 requests.
+    if (index == kOtherMountCount - 200) CO_ASSERT_OK(co_await change_directory(*command));
+    if (index >= kOtherMountCount - 200) CO_ASSERT_OK(co_await end_session(file));
+    ShardCaller caller(connection);
+    SetLockRequest request{.inode_id = shared.inode_id, .lock = {.mode = LockMode::kShared}};
+    CO_ASSERT_OK(co_await caller.send_mutation(get_shard_id(shared.inode_id), request));
+  }
+  CO_ASSERT_OK(co_await lose_locks(file));
+  EXPECT_ERROR(co_await change_directory(*command), ErrorCode::kIo);
 }
 
 SIMULATION_TEST_F(LockFencing, RefusedStoresLeaveALaterSaveOfTheNextHolderReadable) {
