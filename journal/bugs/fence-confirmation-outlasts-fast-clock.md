@@ -1,10 +1,10 @@
-# A lost lock can fence other shards late if its shard's clock is fast (open)
+# A lost lock fenced other shards late if its shard's clock was fast
 
 Found by simulation seed 9408271 of a85a08a3 (`two lock holders: both extended the guarded file`), the only such seed of the first 11,000. The rule is the same in 0.5.0.
 
 **Symptom.** A former holder changed a file on another shard 0.7 s after another owner had taken its lock.
 
-**Cause.** A confirmation renews the lock for a session timeout on the clock of the lock's shard. The shard that asked uses it for a third of that timeout on its own clock (`FenceChecker`).
+**Cause.** A confirmation renewed the lock for a session timeout on the clock of the lock's shard. The shard that asked used it for a third of that timeout on its own clock (`FenceChecker`).
 That holds only while the first clock runs at most three times as fast as the second. In the seed, the timeout was 8 s, and the lock's node ran five times as fast:
 
 | Time | Event |
@@ -13,11 +13,8 @@ That holds only while the first clock runs at most three times as fast as the se
 | 18.77 s | Another owner takes the lock, whose renewal ended at 18.67 s |
 | 19.46 s | The former holder's second change has succeeded |
 
-The manual did not state this assumption. [Clocks](../../docs/consistency.md#clocks) now does.
+**Fix.** The lock's shard [recalls the confirmations](../920-recalled-fence-confirmations.md) before another owner gets the lock. A cluster of format version 5 keeps the old rule.
 
-**Why it is open.** Neither option was built.
+**Test.** `LockFencing.FencesOtherShardsAlthoughTheClockOfTheLocksShardIsFast` and `LockFencing.RecallsTheConfirmationsOfAnEarlierLeader`, which failed before, and the planted bug `recall-keeps-confirmation`.
 
-- Dividing the timeout by `max_clock_rate_percent`, as leases do, would satisfy the simulation. It changes nothing for users, for whom that margin is 125%.
-- Independence of clocks needs the lock's shard to recall the confirmations before it gives the lock away. A shard without a leader would then block that lock.
-
-**Test.** None besides the seed. The check is unchanged, so a search of seeds can report this again.
+**Cost.** The lock of a silent mount stays taken while a shard that it has changed has no leader.

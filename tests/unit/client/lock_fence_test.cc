@@ -279,10 +279,10 @@ SIMULATION_TEST_F(LockFencing, NextHolderWaitsForTheLeasesThatHideAChangeOfAComm
   CO_ASSERT_OK(co_await make_remote_directory(file));
   CO_ASSERT_ASSIGN(const std::unique_ptr<Client> command, co_await connect_command());
   CO_ASSERT_OK(co_await change_directory(*command));
-  co_await sleep_for(2s);  // A recently changed inode gets no lease.
   CO_ASSERT_OK(co_await end_session(file));
   // This lease holder never acknowledges a recall.
-  const GetInodeRequest request{{.session_id = SessionId{77}}, directory_id, {.should_lease = true}};
+  const GetInodeRequest request{
+      {.session_id = SessionId{77}}, directory_id, {.should_lease = true, .should_lease_directory = true}};
   const TimePoint lease_end_time = get_time() + ShardOptions().lease_validity_period;
   CO_ASSERT_ASSIGN(const InodeReply leased,
                    co_await cluster.get_connection().call_shard(get_shard_id(directory_id), request));
