@@ -21,6 +21,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [362](362-inline-transfers.md) Disk transfers on the event loop (rejected)
 - [363](363-huge-pages.md) Huge pages for code and heap
 - [790](790-timeouts-and-progress.md) Timeouts count the time without progress
+- [930](930-failed-allocations.md) Failed allocations
 
 ## Layouts, writes and saves
 
