@@ -179,6 +179,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [896](896-growth-under-quotas.md) Growth under quotas
 - [925](925-trash-budget.md) A budget for the trash, from the leader's own disk
 - [926](926-correcting-usage-counters.md) `fsck` corrects the usage counters
+- [920](920-recalled-fence-confirmations.md) Recall the confirmations of a fence
 
 ## The mount
 
