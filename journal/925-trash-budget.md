@@ -11,7 +11,7 @@
 | The thread measures the disk every 50 ms, and a full disk's allowances follow the free bytes | 12 | 0 | 9 | 3 |
 | **The same, and each removal is charged against the last measurement** | 9 | 0 | 23 | 1 |
 
-The charge makes the bound independent of the removal's speed. Between two measurements, a thread's trash grows by at most its part of half of the space above the threshold for a full disk.
+The charge makes the bound independent of the removal's speed. It [applies only to a disk that is filling or full](bugs/trash-budget-on-a-healthy-disk.md). Between two measurements, a thread's trash grows by at most its part of half of the space above the threshold for a full disk.
 A record is charged at most 4 KiB, because extended attributes and chunk records are not written again. Otherwise the removal of files with many of them could skip the trash on a healthy disk.
 The free space still dips, probably because of compactions, which return it when they end or fail.
 

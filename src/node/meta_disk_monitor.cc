@@ -82,6 +82,8 @@ Task<> update_trash_budget(std::string directory, uint32_t thread_count, TrashBu
           space->available_bytes - std::min(space->available_bytes, get_full_threshold(*space, thread_count));
       // A byte of the trash is written to the log and to a table.
       budget = {.disk_free_bytes = space->available_bytes, .growth_bytes = spare_bytes / 2 / thread_count};
+      // No removal skips the trash because of a disk that `ridge status` does not warn about.
+      if (get_disk_state(*space, thread_count) == MetaDiskState::kNormal) budget.growth_bytes = UINT64_MAX;
     }
     co_await sleep_for(budget.disk_free_bytes < kAmpleFreeBytes ? kShortCheckInterval : kCheckInterval);
   }

@@ -3,6 +3,8 @@
 import contextlib
 import itertools
 import os
+import shutil
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -137,6 +139,28 @@ def test_trash_of_many_shards_fits_a_small_full_metadata_disk(start_cluster, tmp
         cluster.run("rm", "-r", "ridge:/data")
         # The trash takes an eighth of the free bytes. The disk counts as full only below 100 MiB of them.
         assert 0 < len(list_trash(cluster, "ridge:/")) <= (16 << 20) // 4000
+
+
+@requires_loop_devices
+def test_metadata_disk_without_a_size_limit_keeps_the_trash(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=1, has_trash=True)
+    (tmp_path / "links").mkdir()
+    for index in range(20):
+        (tmp_path / "links" / str(index)).symlink_to("target")
+    cluster.run("cp", "-r", tmp_path / "links", "ridge:/links")
+    cluster.run_local("kill", "meta-0")
+    disk = cluster.directory / "meta-0"
+    (disk / "reserve").unlink(missing_ok=True)
+    shutil.copytree(disk, tmp_path / "copy")
+    # statvfs reports 0 blocks for it, and 0 available ones.
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=0", "tmpfs", disk], check=True)
+    try:
+        shutil.copytree(tmp_path / "copy", disk, dirs_exist_ok=True)
+        cluster.run_local("start", "meta-0")
+        cluster.run("rm", "-r", "ridge:/links")
+        assert len(list_trash(cluster, "ridge:/")) == 21
+    finally:
+        subprocess.run(["umount", "--lazy", "--no-canonicalize", disk], check=True)
 
 
 def fill_disk(disk):
