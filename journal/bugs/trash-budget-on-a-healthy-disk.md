@@ -8,3 +8,4 @@ Found by a model that did not write the code, before the [budget](../925-trash-b
 - **Fix.** The budget applies only while the thread's measurement shows a disk that is filling or full.
 - **Test.** `test_metadata_disk_without_a_size_limit_keeps_the_trash`. The first symptom depends on the speed of the removal, so it was only run by hand.
 - **Cost.** The trash of a healthy disk grows without a bound until the next measurement: 50 ms, or 500 ms with at least 1 GiB free.
+  With three disks of 200 MiB that were just over half free, 3 of 10 runs of `rm -r` touched 0 free bytes, as before. All recovered.
