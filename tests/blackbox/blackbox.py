@@ -85,6 +85,14 @@ def check_output(directory: Path, clock_skew_s: float) -> int:
     return 1 if violations else 0
 
 
+def have_mounts_contended(arguments: argparse.Namespace) -> bool:
+    """Whether two mounts have each moved a directory and changed a locked file, which are rare requests."""
+    changes = [change for change in load_history(arguments.output)
+               if change.succeeded and "result" not in change.fields]
+    return all(len({change.client for change in changes if change.kind == kind}) >= min(2, arguments.mounts)
+               for kind in ("move_directory", "increment"))
+
+
 def run_local_test(arguments: argparse.Namespace) -> int:
     if arguments.cut_off_clients:
         enter_cluster_namespace()
@@ -110,7 +118,8 @@ def run_local_test(arguments: argparse.Namespace) -> int:
         pool.start()
         try:
             back_up = functools.partial(create_backup, deployment, backup_path)
-            injector.run(arguments.duration, back_up if arguments.restore else None)
+            injector.run(arguments.duration, back_up if arguments.restore else None,
+                         functools.partial(have_mounts_contended, arguments))
         finally:
             pool.terminate()
             pool.join()

@@ -23,6 +23,7 @@ STORAGE_FAULTS = ("kill", "pause", "restart", "fail", "wipe", "old disk", "bit r
 META_FAULTS = ("kill", "pause", "restart", "wipe", "old disk")
 DESTRUCTIVE_FAULTS = ("wipe", "old disk", "bit rot")
 _FLIPS_PER_SEGMENT = 12
+_MAX_EXTRA_ROUND_COUNT = 40
 
 
 def flip_bits(directory: Path, generator: random.Random) -> None:
@@ -48,13 +49,20 @@ class LocalFaultInjector:
         self._storage_nodes = [node["name"] for node in nodes if node["role"] == "storage"]
         self._meta_nodes = [node["name"] for node in nodes if node["role"] == "meta"]
 
-    def run(self, duration_s: float, midpoint_action: Callable[[], None] | None = None) -> None:
-        """Runs for at least `duration_s`, and until every kind of fault was injected."""
+    def run(self, duration_s: float, midpoint_action: Callable[[], None] | None = None,
+            is_load_complete: Callable[[], bool] = lambda: True) -> None:
+        """Runs for at least `duration_s`, and until every kind of fault was injected.
+
+        Up to _MAX_EXTRA_ROUND_COUNT further rounds then run until `is_load_complete()`.
+        """
         deadline = time.monotonic() + duration_s
+        extra_round_count = 0
         meta_faults = self._cycle_shuffled(META_FAULTS)
         for round_index, storage_fault in enumerate(self._cycle_shuffled(STORAGE_FAULTS)):
             if round_index >= len(STORAGE_FAULTS) and time.monotonic() >= deadline:
-                break
+                if extra_round_count == _MAX_EXTRA_ROUND_COUNT or is_load_complete():
+                    break
+                extra_round_count += 1
             is_past_midpoint = time.monotonic() >= deadline - duration_s / 2
             if midpoint_action and is_past_midpoint and round_index >= len(STORAGE_FAULTS) // 2:
                 midpoint_action()
