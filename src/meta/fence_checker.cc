@@ -26,7 +26,7 @@ void FenceChecker::erase_confirmations(const RecallFencesRequest& request) {
   if (RIDGE_IS_BUG_PLANTED("recall-keeps-confirmation")) return;
   ++recall_count_;
   for (const SessionId session_id : request.session_ids) {
-    auto entry = expiry_times_.lower_bound({SessionFence{request.lock_shard_id, session_id}, false});
+    auto entry = expiry_times_.lower_bound({SessionFence{request.lock_shard_id, session_id}, SessionId{}});
     while (entry != expiry_times_.end() && entry->first.first.shard_id == request.lock_shard_id &&
            entry->first.first.session_id == session_id)
       entry = expiry_times_.erase(entry);
@@ -37,8 +37,8 @@ Task<Status> FenceChecker::confirm_fences(const RequestHeader& header) {
   if (RIDGE_IS_BUG_PLANTED("lock-fence-ignores-other-shards")) co_return {};
   const std::vector<SessionFence>& fences = header.lock_fences;
   const auto make_cache_key = [&](const SessionFence& fence) {
-    return std::pair(fence, fence.session_id == header.session_id ||
-                                RIDGE_IS_BUG_PLANTED("confirmation-outlasts-session"));
+    return std::pair(
+        fence, RIDGE_IS_BUG_PLANTED("confirmation-outlasts-session") ? fence.session_id : header.session_id);
   };
   const auto needs_confirmation = [&](const SessionFence& fence) {
     const auto entry = expiry_times_.find(make_cache_key(fence));

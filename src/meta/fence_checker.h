@@ -28,9 +28,9 @@ class FenceChecker {
   const ShardId shard_id_;
   ClusterConnection& connection_;
   const Duration validity_period_;
-  // The flag is set if the fence's own session asked. That confirmation ends when the session closes, so it
-  // does not hold for the next mount, a command or a tree job.
-  absl::btree_map<std::pair<SessionFence, bool>, TimePoint> expiry_times_;
+  // By fence and requesting session. Before format version 6, the confirmation for the fence's own session
+  // ends when that closes. Since then, the one for a command does not renew the lock for the next mount.
+  absl::btree_map<std::pair<SessionFence, SessionId>, TimePoint> expiry_times_;
   uint64_t recall_count_ = 0;
 };
 

@@ -321,6 +321,20 @@ SIMULATION_TEST_F(LockFencing, NextMountRenewsTheInheritedLock) {
                ErrorCode::kWouldBlock);
 }
 
+SIMULATION_TEST_F(LockFencing, NextMountRenewsTheInheritedLockAfterAChangeOfACommand) {
+  CO_ASSERT_ASSIGN(const OpenFile file, co_await open_locked_file());
+  CO_ASSERT_OK(co_await make_remote_directory(file));
+  CO_ASSERT_ASSIGN(const std::unique_ptr<Client> next_holder, co_await connect_client());
+  CO_ASSERT_ASSIGN(const std::unique_ptr<Client> command, co_await connect_command());
+  CO_ASSERT_OK(co_await end_session(file));
+  const bool is_in_use = true;
+  const LockInheritance inheritance = inherit_locks(is_in_use);
+  CO_ASSERT_OK(co_await change_directory(*command));
+  CO_ASSERT_OK(co_await change_directory(*other_client));
+  EXPECT_ERROR(co_await next_holder->get_namespace().set_lock(root_user, file.get_inode_id(), kFirstByteLock),
+               ErrorCode::kWouldBlock);
+}
+
 SIMULATION_TEST_F(LockFencing, NextMountCarriesTheFenceAfterTheShardsHaveForgottenHolders) {
   constexpr uint64_t kOtherMountCount = 16500;
   std::set<ShardId> shard_ids;
