@@ -97,7 +97,8 @@ Status check_open(Namespace& services, RequestContext& context, const Inode& ino
   }
   RIDGE_TRY(check_access(context.caller, inode, open.access));
   if (!open.should_keep_open || inode.type != FileType::kRegular) return {};
-  if (has_ended_charge(services.shard, inode))
+  // Without `access`, a mount renews the content lease of a file that it has open. Its reads need that.
+  if (open.access != 0 && has_ended_charge(services.shard, inode))
     RIDGE_TRY(services.shard.get_quotas().check_uncharged_bytes(context.transaction, inode));
   return services.lifetime.register_session(context);
 }

@@ -88,5 +88,13 @@ SIMULATION_TEST_F(QuotaOrphansAfterFailover, OpenNeedsRoomForTheCharge) {
       (co_await names->get_inode(kRoot, removed_id, kOpen)).has_error_code(ErrorCode::kQuotaExceeded));
 }
 
+SIMULATION_TEST_F(QuotaOrphansAfterFailover, ContentLeaseNeedsNoRoomForTheCharge) {
+  co_await close_orphan_beside_dead_client();
+  CO_ASSERT_OK(co_await names->set_attributes(kRoot, empty_id, {.size = 1}));
+  // The request of ContentLeases::reopen_file().
+  EXPECT_OK(co_await names->get_inode(kRoot, removed_id, {.should_keep_open = true}));
+  EXPECT_EQ(co_await get_used_bytes(), kLimitBytes + 1);
+}
+
 }  // namespace
 }  // namespace ridge
