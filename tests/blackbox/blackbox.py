@@ -13,6 +13,7 @@ import multiprocessing
 import signal
 import sys
 import threading
+import time
 from pathlib import Path
 
 from audit import Audit, prepare_files
@@ -22,11 +23,13 @@ from client_pool import ClientPool, PoolOptions
 from deployment import Deployment
 from history import Recorder, load_history
 from local_faults import LocalFaultInjector
+from namespace_worker import count_changing_clients
 from restore_audit import audit_restore, create_backup, read_files
 from supervisor import run_supervised
 from workload import Workload
 
 _PRINTED_VIOLATION_COUNT = 20
+_NAMESPACE_CHANGE_TIMEOUT_S = 300
 
 
 def make_deployment(arguments: argparse.Namespace) -> Deployment:
@@ -85,6 +88,16 @@ def check_output(directory: Path, clock_skew_s: float) -> int:
     return 1 if violations else 0
 
 
+def wait_for_namespace_changes(directory: Path, client_count: int) -> None:
+    """Waits until `client_count` mounts have made each kind of change, or until the timeout.
+
+    A mount can spend all of a short run waiting for the session of a killed client to expire.
+    """
+    deadline = time.monotonic() + _NAMESPACE_CHANGE_TIMEOUT_S
+    while count_changing_clients(load_history(directory)) < client_count and time.monotonic() < deadline:
+        time.sleep(1)
+
+
 def run_local_test(arguments: argparse.Namespace) -> int:
     if arguments.cut_off_clients:
         enter_cluster_namespace()
@@ -111,6 +124,7 @@ def run_local_test(arguments: argparse.Namespace) -> int:
         try:
             back_up = functools.partial(create_backup, deployment, backup_path)
             injector.run(arguments.duration, back_up if arguments.restore else None)
+            wait_for_namespace_changes(arguments.output, min(2, arguments.mounts))
         finally:
             pool.terminate()
             pool.join()

@@ -8,7 +8,7 @@ import fcntl
 import os
 import random
 
-from history import Recorder
+from history import Operation, Recorder
 from workload import ROOT, TEMPORARY
 
 MOVES_ROOT = f"{ROOT}-moves"
@@ -24,6 +24,13 @@ def get_moving_path(index: int, value: int) -> str:
 
 def get_marker_path(index: int, value: int) -> str:
     return f"{get_moving_path(index, value)}/child/marker-{index}"
+
+
+def count_changing_clients(history: list[Operation]) -> int:
+    """Counts the clients with a successful move and those with an increment, and returns the minimum."""
+    changes = [change for change in history if change.succeeded and "result" not in change.fields]
+    return min(len({change.client for change in changes if change.kind == kind})
+               for kind in ("move_directory", "increment"))
 
 
 class NamespaceWorker:
