@@ -29,6 +29,8 @@ Each run sets the limit to the present size plus a margin. The files have 24 or 
 The hang was a mistake of the first version. A helper thread sends the error of a direct read, and none could start. ENOMEM now needs one only while the mount has mapped files.
 With that change and margins of 8 to 60 MB, 10 of 12 mounts survived, and none hung.
 
+The mount's part was then undone, because a mount that survived [served stale pages](bugs/mount-at-memory-limit-keeps-pages.md).
+
 ## What remains
 
 | Allocation | Why |

@@ -9,6 +9,6 @@
 **Fix:** `try_allocation` surrounds those allocations. [docs/limits.md](../../docs/limits.md#memory) has the results, and [930](../930-failed-allocations.md) the reasons and what remains.
 
 **Test:** `test_failed_allocation_of_a_buffer_does_not_end_the_program` aborted before, in all three cases. It replaces
-`test_failed_allocation_in_the_library_is_an_error`. The mount's part has no test, because jemalloc cannot be made to fail only large allocations.
+`test_failed_allocation_in_the_library_is_an_error`. The mount's part was [undone](mount-at-memory-limit-keeps-pages.md).
 
-**Cost:** none without a failure. A mount at its limit is slow: 48 MiB took up to 28 s.
+**Cost:** none without a failure.

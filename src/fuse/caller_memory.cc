@@ -12,7 +12,6 @@
 #include <fstream>
 #include <map>
 
-#include "base/allocation_failure.h"
 #include "base/units.h"
 #include "fuse/isolated_thread.h"
 #include "fuse/proc_inspector.h"
@@ -402,9 +401,7 @@ Task<Status> ProcInspector::store_into_mappings(DirectTransfer transfer, ByteCha
   auto list_mappings = std::bind_front(list_shared_mappings, transfer.thread_id, std::move(inode_ids));
   const RangeList mappings = co_await memory_threads_.run(std::move(list_mappings));
   if (mappings.empty()) co_return {};
-  Bytes bytes;
-  if (!try_allocation([&] { bytes = data.flatten(); })) co_return make_allocation_error();
-  auto fill_buffer = [transfer, call, mappings, bytes]() -> Status {
+  auto fill_buffer = [transfer, call, mappings, bytes = data.to_string()]() -> Status {
     uint64_t position = 0;
     for (const ByteRange segment : find_read_buffer(transfer, call)) {
       for (const ByteRange range : intersect_ranges(mappings, {segment})) {

@@ -8,6 +8,7 @@
 #include <array>
 #include <fstream>
 #include <latch>
+#include <new>
 #include <thread>
 
 #include "client/namespace/lock_inheritance.h"
@@ -80,6 +81,18 @@ Status check_thread_limit() {
                       kMinThreadCount, threads.size(), error.what());
   }
   return {};
+}
+
+// A mount at its memory limit cannot start the threads that drop the kernel's pages, which would become
+// stale. So no failed allocation may be caught: after the exit, the watchdog drops them.
+void terminate_on_failed_allocation() {
+  std::set_new_handler([] {
+    try {
+      throw std::bad_alloc();
+    } catch (const std::bad_alloc&) {
+      std::terminate();  // Its handler reports the current exception.
+    }
+  });
 }
 
 Task<> stop_on_signal(Event& stopped) {
@@ -222,6 +235,7 @@ Status check_mount_requirements(const MountOptions& options) {
 
 Task<Status> run_mount(MountOptions options, WatchdogProcess& watchdog, std::function<void()> report_ready) {
   ignore_reload_signals();
+  terminate_on_failed_allocation();
   // A core dump, even with a size limit of 0, stops the event loop and waits for the threads that wait for
   // it.
   if (::prctl(PR_SET_DUMPABLE, 0) != 0) co_return make_system_error(errno, "cannot disable core dumps");

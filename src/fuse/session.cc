@@ -12,7 +12,6 @@
 #include <bit>
 #include <cstring>
 
-#include "base/allocation_failure.h"
 #include "fuse/host_requirements.h"
 #include "fuse/isolated_thread.h"
 #include "fuse/operation_table.h"
@@ -24,8 +23,6 @@
 namespace ridge {
 namespace {
 
-constexpr Duration kAllocationRetryInterval = 10ms;
-constexpr Duration kAllocationTimeout = 60s;
 constexpr Duration kLoadSampleInterval = 20ms;
 // Of HostLoad::get_queue_length(). A host with one busy rank on each CPU stays below it.
 constexpr double kMinBindingQueueLength = 1;
@@ -224,14 +221,7 @@ void FuseSession::flush_replies() {
 // There is only one reader, because the requests of one asynchronous append must keep their order.
 Task<> FuseSession::read_requests(Buffer& buffer) {
   for (int count = 0; count < kMaxRequestsPerIteration && !exit_status_; ++count) {
-    // Without memory, the requests stay in the kernel until a save has released a buffer. That save may
-    // itself need a request, so the last attempt throws, which ends the process.
-    const auto allocate_buffer = [&] { buffer = Buffer(kRequestBufferSize); };
-    for (int attempt_count = 0; buffer.size() == 0 && !try_allocation(allocate_buffer); ++attempt_count) {
-      flush_replies();
-      co_await sleep_for(kAllocationRetryInterval);
-      if (attempt_count == kAllocationTimeout / kAllocationRetryInterval) allocate_buffer();
-    }
+    if (buffer.size() == 0) buffer = Buffer(kRequestBufferSize);
     ssize_t length = 0;
     int error_number = 0;
     const auto read_request = [&, descriptor = fuse_session_fd(session_)] {
@@ -336,9 +326,7 @@ Task<> FuseSession::stop_page_invalidations() {
 
 Bytes FuseSession::keep_request_bytes(std::string_view bytes) {
   // Smaller ranges are copied, so that the write buffer's accounting stays close to the memory that it pins.
-  if (Bytes copy;
-      bytes.size() < kMaxWriteSize / 8 * 7 && try_allocation([&] { copy = Bytes::copy_from(bytes); }))
-    return copy;
+  if (bytes.size() < kMaxWriteSize / 8 * 7) return Bytes::copy_from(bytes);
   const Buffer buffer = std::exchange(request_buffer_, {});
   return buffer.share(bytes.data() - buffer.data(), bytes.size());
 }

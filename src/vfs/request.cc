@@ -6,7 +6,6 @@
 #include <array>
 #include <climits>
 
-#include "base/allocation_failure.h"
 #include "base/simulation_hooks.h"
 #include "client/namespace/lock_coverage.h"
 #include "cluster/rate_limiter.h"
@@ -173,10 +172,9 @@ bool Request::reply_with_entry(EntryReply entry) {
 
 Task<> Request::reply_with_data(ByteChain data, bool may_suspend) {
   if (request_ == nullptr) co_return;
-  // The channel adds one vector for the header.
-  if (data.get_slices().size() >= IOV_MAX && !try_allocation([&] { data = data.flatten(); }))
-    co_return finish(make_allocation_error());
   read_bytes_ += data.size();
+  // The channel adds one vector for the header.
+  if (data.get_slices().size() >= IOV_MAX) data = data.flatten();
   context_.read_streams.record_transfer(thread_id_, data.size());
   const auto send_reply = [&, request = std::exchange(request_, nullptr)] {
     context_.channel.send_data(request, data);
@@ -190,8 +188,6 @@ Task<> Request::reply_with_data(ByteChain data, bool may_suspend) {
 
 Task<> Request::reply_on_helper_thread(ByteChain data) {
   if (request_ == nullptr) co_return;
-  if (!data.empty() && !try_allocation([&] { data = data.flatten(); }))
-    co_return finish(make_allocation_error());
   read_bytes_ += data.size();
   co_await context_.channel.send_data_from_helper(std::exchange(request_, nullptr), std::move(data));
 }
@@ -202,8 +198,7 @@ void Request::reply_with_error(int error_number) {
   context_.channel.set_interrupt_handler(request, nullptr);
   if (error_number != 0 && is_abandoned_ && !is_cancellable()) register_abandoned_handler();
   if (error_number != 0) context_.kernel_leases.get_names().cancel_updates(thread_id_);
-  // Without memory no helper thread may start. Only a buffer in a mapped file of this mount needs one.
-  if (is_direct_read_ && (error_number != ENOMEM || !context_.page_cache.get_mapped_inode_ids().empty())) {
+  if (is_direct_read_) {
     context_.channel.send_status_from_helper(request, error_number);
   } else {
     context_.channel.send_status(request, error_number);

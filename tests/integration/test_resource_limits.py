@@ -1,13 +1,16 @@
 """Commands in a process that cannot start a thread, allocate memory, or open a descriptor."""
 
+import errno
+import re
 import resource
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from file_trees import CHUNK_SIZE, make_bytes, read_files, write_files
-from harness import BUILD_DIRECTORY, IS_SANITIZED, make_command, make_environment
+from harness import BUILD_DIRECTORY, IS_SANITIZED, make_command, make_environment, wait_until
 from known_issues import check_outcome, mark_known_issue
 from user_host import WITHOUT_CHANNEL
 
@@ -85,6 +88,23 @@ def test_failed_allocation_of_a_buffer_does_not_end_the_program(shared_cluster, 
                    "GLIBC_TUNABLES": "glibc.malloc.arena_max=1:glibc.malloc.mmap_threshold=65536"}
     command = [sys.executable, "-c", CALL_WITHOUT_BUFFERS, f"{store_directory}/large", tmp_path / "large"]
     assert subprocess.check_output([*command, statement], env=environment, text=True).strip() == expected
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer needs an unlimited address space")
+def test_failed_allocation_of_a_buffer_ends_a_mount(shared_cluster, store_directory, tmp_path):
+    """A mount that stayed at its limit could start no thread to drop stale pages."""
+    shared_cluster.write_file(f"{store_directory}/large", make_bytes(8 * CHUNK_SIZE))
+    process = shared_cluster.spawn("mount", "--foreground", tmp_path)
+    try:
+        wait_until(tmp_path.is_mount, "the mount is ready")
+        with pytest.raises(OSError) as error, open(f"{tmp_path}{store_directory}/large", "rb") as file:
+            size_kib = int(re.findall(r"VmSize:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[0])
+            resource.prlimit(process.pid, resource.RLIMIT_AS, ((size_kib + 4096) << 10,) * 2)
+            file.read()
+        assert error.value.errno in (errno.ENOTCONN, errno.ECONNABORTED)
+        assert process.wait() != 0
+    finally:
+        subprocess.run(["fusermount3", "-u", "-z", tmp_path], check=True)
 
 
 @pytest.mark.parametrize("wrapper", [(), WITHOUT_CHANNEL], ids=["channel", "no channel"])
