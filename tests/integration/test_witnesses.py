@@ -6,6 +6,7 @@ import time
 
 import pytest
 from harness import wait_until
+from stored_format.metadata_log import list_field_values
 
 SHARD_SHIFT = 54
 GROUP_COUNT = 9
@@ -16,6 +17,18 @@ MIN_COPY_AGE_S = 15
 
 def read_log(cluster, name):
     return (cluster.directory / f"logs/{name}.log").read_text()
+
+
+def wait_for_witness_records(cluster):
+    """Waits until each metadata thread has written three more records. It writes one each second."""
+    def read_sequence(directory):
+        path = directory / "disk-sequence"
+        return next(list_field_values(path.read_bytes()[4:], 1)) if path.exists() else 0
+
+    sequences = {path: read_sequence(path) for path in cluster.directory.glob("meta-*/thread-*")}
+    assert sequences
+    wait_until(lambda: all(read_sequence(directory) >= start + 3 for directory, start in sequences.items()),
+               "the metadata threads have recorded their witnesses")
 
 
 def create_file_in_shards(mount_point, shard_ids):
@@ -77,7 +90,7 @@ def test_draining_server_is_a_witness_if_there_is_no_other(start_cluster):
     cluster = start_cluster(storage_count=9, meta_count=5)
     cluster.run("mkdir", "ridge:/directory")
     cluster.run("server", "drain", "storage-0")
-    time.sleep(3)  # The witnesses are recorded each second.
+    wait_for_witness_records(cluster)
     node_names = list(cluster.list_nodes())
     dead_names = ["meta-0", "storage-1", "storage-2", "storage-3", "storage-4"]
     cluster.run_local("kill", *node_names)
@@ -108,7 +121,7 @@ def wait_for_leaders(cluster, timeout_s):
 @pytest.mark.slow
 def test_witnesses_confirm_logs_after_a_second_power_cut(start_cluster):
     cluster = start_cluster("--failure-delay", "10m", storage_count=3, meta_count=6, has_trash=True)
-    time.sleep(3)  # The witnesses are recorded each second.
+    wait_for_witness_records(cluster)
     restart_without(cluster, ["meta-4"])
     time.sleep(10)  # The groups without meta-4 recover, and their threads record new sequences.
     restart_without(cluster, ["meta-4"])
@@ -124,7 +137,7 @@ def test_witnesses_answer_after_a_reorder_of_their_disks(start_cluster):
     lines = [line for line in config_path.read_text().splitlines() if "storage_thread_count" not in line]
     config_path.write_text("\n".join(["storage_thread_count = 2", *lines, ""]))
     cluster.run_local("up")
-    time.sleep(3)
+    wait_for_witness_records(cluster)
     cluster.run_local("kill", *cluster.list_nodes())
     for server_directory in cluster.directory.glob("storage-*"):
         for source, destination in ("02", "10", "21"):
@@ -137,7 +150,7 @@ def test_witnesses_answer_after_a_reorder_of_their_disks(start_cluster):
 def test_witnesses_survive_servers_that_fail_one_after_another(start_cluster):
     cluster = start_cluster("--failure-delay", "1s", storage_count=3, meta_count=5, has_trash=True)
     for failed_count, name in enumerate(["storage-0", "storage-1", "storage-2"], 1):
-        time.sleep(3)
+        wait_for_witness_records(cluster)
         cluster.run_local("kill", name)
         wait_until(lambda: [row["state"] for row in cluster.run_json("server", "list")].count("failed")
                    == failed_count, f"{name} has failed")
@@ -149,7 +162,7 @@ def test_witnesses_survive_servers_that_fail_one_after_another(start_cluster):
 def test_servers_that_failed_earlier_do_not_outvote_the_others(start_cluster):
     cluster = start_cluster("--failure-delay", "3s", storage_count=4, meta_count=5, has_trash=True)
     for failed_count, names in ((2, ["storage-0", "storage-1"]), (4, ["storage-2", "storage-3"])):
-        time.sleep(2)  # The witnesses are recorded each second.
+        wait_for_witness_records(cluster)
         cluster.run_local("kill", *names)
         wait_until(lambda: [row["state"] for row in cluster.run_json("server", "list")].count("failed")
                    == failed_count, f"{names} have failed")
