@@ -13,4 +13,5 @@ When it was cut off, such a save succeeded, and the mapping kept the old bytes, 
 
 **Cost:** such a mount loses its unsaved writes, as in 0.5.0.
 
-**What remains:** by the code, a mount that cannot start a thread although no allocation has failed keeps its pages in the same way.
+**What remains:** a mount that cannot start a thread although no allocation has failed keeps its pages in the same way. 0.5.0 aborted there.
+`test_mount_without_threads_drops_pages_when_their_lease_expires` is expected to fail. The watchdog could drop the pages, but a cgroup's limit would deny it threads too. No fix was tried.

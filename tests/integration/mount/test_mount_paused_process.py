@@ -4,7 +4,10 @@ import contextlib
 import ctypes
 import mmap
 import os
+import re
+import resource
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -154,3 +157,26 @@ def test_paused_mount_does_not_copy_to_an_old_size(shared_cluster, directories, 
           pause_processes(process.pid)):
         overwrite_file(directories[0])
         check_outcome(get_kernel_size(reader) >= SIZE, True)
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer needs an unlimited address space")
+@mark_known_issue("a mount that cannot start a thread keeps its pages", is_deterministic=False)
+def test_mount_without_threads_drops_pages_when_their_lease_expires(start_cluster, mount_point):
+    stack_bytes = 256 << 20
+    cluster = start_cluster(storage_count=2)
+    directory = cluster.mount() / "directory"
+    directory.mkdir()
+    process = cluster.spawn("mount", "--foreground", mount_point,
+                            preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_STACK, (stack_bytes,) * 2))
+    wait_until(mount_point.is_mount, "it is mounted")
+    with map_cached_file(directory, mount_point, mmap.MAP_PRIVATE) as mapping:
+        time.sleep(2)  # Idle helper threads end.
+        size_kib = int(re.findall(r"VmSize:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[0])
+        limits = resource.prlimit(process.pid, resource.RLIMIT_AS)
+        resource.prlimit(process.pid, resource.RLIMIT_AS, ((size_kib << 10) + stack_bytes // 2, limits[1]))
+        with pause_processes(cluster.list_nodes()["meta-0"]["pid"]):
+            time.sleep(5)  # After its lease has expired, another client could change the file.
+            cached_pages = list_cached_pages(mapping)
+            resource.prlimit(process.pid, resource.RLIMIT_AS, limits)
+            wait_until(lambda: list_cached_pages(mapping) == [], "a thread has dropped the pages")
+    check_outcome(cached_pages, [])
