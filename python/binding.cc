@@ -236,12 +236,14 @@ class SharedFile {
 
   template <typename Method, typename... Arguments>
   auto call_method(Method method, Arguments... arguments) {
+    if (is_inherited()) return (file_.*method)(arguments...);
     return call_without_gil([&] {
       const std::shared_lock lock(mutex_);
       return (file_.*method)(arguments...);
     });
   }
   void close() {
+    if (is_inherited()) return file_.close();
     call_without_gil([&] {
       const std::unique_lock lock(mutex_);
       file_.close();
@@ -249,6 +251,11 @@ class SharedFile {
   }
 
  private:
+  // A thread of the parent may have held `mutex_` at the time of fork(). The calls of an inherited file fail
+  // without waiting, so they keep the GIL instead.
+  bool is_inherited() const { return ::getpid() != process_id_; }
+
+  const pid_t process_id_ = ::getpid();
   std::shared_mutex mutex_;
   ridgefs::File file_;
 };

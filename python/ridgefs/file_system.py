@@ -304,8 +304,11 @@ class RidgeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if compression is not None and not mode.startswith("r") and "b" in mode:
             raw = super().open(path, mode, 0, cache_options, **options)
             return CompressedWriter(raw, block_size, functools.partial(compr[compression], mode=mode[0]))
+        if "b" not in mode and block_size == 0:
+            # The text layer's own buffer drops its bytes if a signal handler interrupts RawFile.write.
+            block_size = None
         stream = super().open(path, mode, block_size, cache_options, compression, **options)
-        if "b" not in mode and block_size != 0 and stream.writable():
+        if "b" not in mode and stream.writable():
             # In a reference cycle, the layer below may be finalized before this one has passed its text on.
             stream.reconfigure(write_through=True)
         return stream

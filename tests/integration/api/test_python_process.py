@@ -171,6 +171,24 @@ for index in range(50):
     assert start_python(shared_cluster, program, store_directory).wait(COMMAND_TIMEOUT_S) == 0
 
 
+@pytest.mark.parametrize("mode", ["w", "a", "a+"])
+@pytest.mark.parametrize("block_size", [None, 0])
+def test_interrupted_flush_keeps_accepted_text(shared_cluster, store_directory, mode, block_size):
+    """A profile function raises the exception where a signal handler could: as `RawFile.write` starts."""
+    fs, path = connect_file_system(shared_cluster), f"{store_directory}/file"
+
+    def interrupt_write(frame, event, _argument):
+        if event == "call" and frame.f_code.co_name == "write":
+            raise KeyboardInterrupt
+
+    with fs.open(path, mode, block_size=block_size, encoding="utf-8") as file:
+        file.write("contents")
+        with pytest.raises(KeyboardInterrupt):
+            sys.setprofile(interrupt_write)  # Its exception uninstalls it.
+            file.flush()
+    assert fs.cat_file(path) == b"contents"
+
+
 def test_threads_share_the_position_of_an_unbuffered_writer(shared_cluster, store_directory):
     fs, path = connect_file_system(shared_cluster), f"{store_directory}/file"
     records = [b"%04d\n" % index for index in range(1000)]
@@ -222,6 +240,33 @@ has_forked.set()
 sys.exit(os.wait()[1] != 0)
 """
     shared_cluster.write_file(f"{store_directory}/file", b"contents")
+    assert start_python(shared_cluster, program, f"{store_directory}/file").wait(COMMAND_TIMEOUT_S) == 0
+
+
+def test_forked_child_closes_a_file_that_a_thread_was_writing(shared_cluster, store_directory):
+    program = """
+import errno
+file, has_forked = fs.open(sys.argv[1], "ab", block_size=0), threading.Event()
+def write_until_fork():
+    while not has_forked.is_set():
+        file.write(b"x")
+        file.sync()
+thread = threading.Thread(target=write_until_fork)
+thread.start()
+for _ in range(10):
+    if os.fork() == 0:
+        signal.alarm(60)
+        try:
+            file.close()
+        except OSError as error:
+            os._exit(error.errno)
+        os._exit(0)
+has_forked.set()
+thread.join()
+file.close()
+exit_codes = [os.waitstatus_to_exitcode(os.wait()[1]) for _ in range(10)]
+assert set(exit_codes) == {errno.ENOTCONN}, exit_codes
+"""
     assert start_python(shared_cluster, program, f"{store_directory}/file").wait(COMMAND_TIMEOUT_S) == 0
 
 
@@ -318,6 +363,17 @@ def test_file_in_a_reference_cycle_is_saved(shared_cluster, store_directory, mod
     gc.collect()
     with fs.open(path, compression=compression) as file:
         assert file.read() == b"contents"
+
+
+def test_text_file_with_block_size_zero_in_a_reference_cycle_is_saved(shared_cluster, store_directory):
+    fs, path = connect_file_system(shared_cluster), f"{store_directory}/file"
+    gc.collect()
+    cycle = [fs.open(path, "w", block_size=0)]
+    cycle[0].write("contents")
+    cycle.append(cycle)
+    del cycle
+    gc.collect()
+    assert fs.cat_file(path) == b"contents"
 
 
 def test_compressed_appends_of_two_files_stay_whole(shared_cluster, store_directory):
