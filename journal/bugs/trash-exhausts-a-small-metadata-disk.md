@@ -11,6 +11,6 @@ Found by a model that did not write the code.
 - **Cost.** One `statvfs` for each thread every 500 ms, or every 50 ms below 1 GiB of free space. On a full disk with less than 8 MiB free for each shard, more removals skip the trash.
 
 **Open.** A leader does not know the free bytes of a follower, so a follower with a much smaller disk has only the constant allowances.
-Equal disks can still be exhausted too. With three nodes on 200 MiB each and 100 to 120 MB of links, a node had not recovered after 35 or 75 s in 4 of 55 runs. The two logs that were read showed compactions that failed with ENOSPC.
+Equal disks can still be exhausted too. With three nodes on 200 MiB each and 100 to 120 MB of links, a node had not recovered after 35 or 75 s in 4 of 59 runs. The two logs that were read showed compactions that failed with ENOSPC.
 A disk that has no free byte for these reasons, or because of another program, cannot purge its trash: that needs space for the log, the flush and the compaction.
 `test_trash_is_purged_from_a_metadata_disk_without_free_bytes` shows this, and is expected to fail.
