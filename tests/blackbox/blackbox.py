@@ -13,6 +13,7 @@ import multiprocessing
 import signal
 import sys
 import threading
+import time
 from pathlib import Path
 
 from audit import Audit, prepare_files
@@ -22,11 +23,13 @@ from client_pool import ClientPool, PoolOptions
 from deployment import Deployment
 from history import Recorder, load_history
 from local_faults import LocalFaultInjector
+from namespace_worker import count_changing_clients
 from restore_audit import audit_restore, create_backup, read_files
 from supervisor import run_supervised
 from workload import Workload
 
 _PRINTED_VIOLATION_COUNT = 20
+_NAMESPACE_CHANGE_TIMEOUT_S = 300
 
 
 def make_deployment(arguments: argparse.Namespace) -> Deployment:
@@ -85,12 +88,14 @@ def check_output(directory: Path, clock_skew_s: float) -> int:
     return 1 if violations else 0
 
 
-def have_mounts_contended(arguments: argparse.Namespace) -> bool:
-    """Whether two mounts have each moved a directory and changed a locked file, which are rare requests."""
-    changes = [change for change in load_history(arguments.output)
-               if change.succeeded and "result" not in change.fields]
-    return all(len({change.client for change in changes if change.kind == kind}) >= min(2, arguments.mounts)
-               for kind in ("move_directory", "increment"))
+def wait_for_namespace_changes(directory: Path, client_count: int) -> None:
+    """Waits until `client_count` mounts have made each kind of change, or until the timeout.
+
+    A mount can spend all of a short run waiting for the session of a killed client to expire.
+    """
+    deadline = time.monotonic() + _NAMESPACE_CHANGE_TIMEOUT_S
+    while count_changing_clients(load_history(directory)) < client_count and time.monotonic() < deadline:
+        time.sleep(1)
 
 
 def run_local_test(arguments: argparse.Namespace) -> int:
@@ -118,8 +123,8 @@ def run_local_test(arguments: argparse.Namespace) -> int:
         pool.start()
         try:
             back_up = functools.partial(create_backup, deployment, backup_path)
-            injector.run(arguments.duration, back_up if arguments.restore else None,
-                         functools.partial(have_mounts_contended, arguments))
+            injector.run(arguments.duration, back_up if arguments.restore else None)
+            wait_for_namespace_changes(arguments.output, min(2, arguments.mounts))
         finally:
             pool.terminate()
             pool.join()
