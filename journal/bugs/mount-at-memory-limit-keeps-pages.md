@@ -13,5 +13,4 @@ When it was cut off, such a save succeeded, and the mapping kept the old bytes, 
 
 **Cost:** such a mount loses its unsaved writes, as in 0.5.0.
 
-**What remains:** a mount that cannot start a thread although no allocation has failed keeps its pages in the same way. 0.5.0 aborted there.
-`test_mount_without_threads_drops_pages_when_their_lease_expires` is expected to fail. The watchdog could drop the pages, but a cgroup's limit would deny it threads too. No fix was tried.
+The same happened [without a failed allocation](mount-without-threads-keeps-pages.md).

@@ -1,6 +1,7 @@
 #include "fuse/mount.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -60,8 +61,7 @@ constexpr Duration kInheritanceTimeout = 2s;
 constexpr size_t kMaxNotificationThreadCount = 128;
 constexpr size_t kMaxRefreshThreadCount = 16;
 constexpr size_t kMaxLockThreadCount = 2;
-// The jobs of these pools wait for the event loop.
-constexpr ThreadPoolOptions kHelperPoolOptions{.idle_timeout = 500ms, .may_run_on_caller = false};
+constexpr Duration kHelperIdleTimeout = 500ms;
 // The reply threads, and a few in each pool with their isolated threads.
 constexpr size_t kMinThreadCount = 24;
 
@@ -95,6 +95,15 @@ void terminate_on_failed_allocation() {
   });
 }
 
+// Without a thread, the mount cannot drop the pages of an expiring content lease, which would become stale.
+// Its exit frees its threads, and makes the watchdog drop them.
+void exit_if_pages_expire(const WatchdogProcess& watchdog) {
+  if (watchdog.get_deadline() > get_time() + kWatchdogTimeout) return;
+  spdlog::critical("the mount exits because it cannot start a thread to drop the pages of an expired lease");
+  spdlog::default_logger()->flush();
+  ::_exit(EXIT_FAILURE);
+}
+
 Task<> stop_on_signal(Event& stopped) {
   co_await get_real_runtime().wait_for_termination_signal();
   stopped.set();
@@ -109,9 +118,14 @@ Task<> finish_startup(MountContext& context, Event& initialized, const std::func
 Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogProcess& watchdog,
                          const std::function<void()>& report_ready) {
   RIDGE_CO_TRY(check_thread_limit());
-  ThreadPool refresh_threads(kMaxRefreshThreadCount, kHelperPoolOptions);
-  ThreadPool notification_threads(kMaxNotificationThreadCount, kHelperPoolOptions);
-  ThreadPool lock_threads(kMaxLockThreadCount, kHelperPoolOptions);
+  // The jobs of these pools wait for the event loop.
+  const ThreadPoolOptions pool_options{
+      .idle_timeout = kHelperIdleTimeout,
+      .may_run_on_caller = false,
+      .handle_failed_start = std::bind_front(exit_if_pages_expire, std::cref(watchdog))};
+  ThreadPool refresh_threads(kMaxRefreshThreadCount, pool_options);
+  ThreadPool notification_threads(kMaxNotificationThreadCount, pool_options);
+  ThreadPool lock_threads(kMaxLockThreadCount, pool_options);
   ProcInspector inspector(notification_threads);
   // The session outlives the context, whose cancelled requests reply through it.
   FuseSession session;

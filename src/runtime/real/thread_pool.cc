@@ -57,6 +57,7 @@ bool ThreadPool::start_thread() {
     return true;
   } catch (const std::system_error&) {
     threads_.erase(thread);
+    if (options_.handle_failed_start) options_.handle_failed_start();
     return false;
   }
 }

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <functional>
 #include <list>
 #include <memory>
 #include <mutex>
@@ -28,6 +29,8 @@ struct ThreadPoolOptions {
   std::optional<Duration> idle_timeout;
   // If it is false, functions wait while the pool has no thread and cannot start one.
   bool may_run_on_caller = true;
+  // Called whenever a function needs another thread that the process cannot start. It must not use the pool.
+  std::function<void()> handle_failed_start;
 };
 
 // Runs blocking functions for the coroutines of one RealRuntime. Threads start on demand, with all signals
@@ -36,7 +39,7 @@ struct ThreadPoolOptions {
 class ThreadPool {
  public:
   explicit ThreadPool(size_t max_thread_count, ThreadPoolOptions options = {})
-      : max_thread_count_(max_thread_count), options_(options) {}
+      : max_thread_count_(max_thread_count), options_(std::move(options)) {}
   ~ThreadPool();
 
   // Calls `function` on a helper thread and returns its result. After cancellation the function still runs,

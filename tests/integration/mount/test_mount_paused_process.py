@@ -160,7 +160,6 @@ def test_paused_mount_does_not_copy_to_an_old_size(shared_cluster, directories, 
 
 
 @pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer needs an unlimited address space")
-@mark_known_issue("a mount that cannot start a thread keeps its pages", is_deterministic=False)
 def test_mount_without_threads_drops_pages_when_their_lease_expires(start_cluster, mount_point):
     stack_bytes = 256 << 20
     cluster = start_cluster(storage_count=2)
@@ -169,14 +168,13 @@ def test_mount_without_threads_drops_pages_when_their_lease_expires(start_cluste
     process = cluster.spawn("mount", "--foreground", mount_point,
                             preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_STACK, (stack_bytes,) * 2))
     wait_until(mount_point.is_mount, "it is mounted")
-    with map_cached_file(directory, mount_point, mmap.MAP_PRIVATE) as mapping:
+    cached_pages = None
+    # The file's close fails if the mount has exited.
+    with contextlib.suppress(OSError), map_cached_file(directory, mount_point, mmap.MAP_PRIVATE) as mapping:
         time.sleep(2)  # Idle helper threads end.
         size_kib = int(re.findall(r"VmSize:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[0])
-        limits = resource.prlimit(process.pid, resource.RLIMIT_AS)
-        resource.prlimit(process.pid, resource.RLIMIT_AS, ((size_kib << 10) + stack_bytes // 2, limits[1]))
+        resource.prlimit(process.pid, resource.RLIMIT_AS, ((size_kib << 10) + stack_bytes // 2,) * 2)
         with pause_processes(cluster.list_nodes()["meta-0"]["pid"]):
-            time.sleep(5)  # After its lease has expired, another client could change the file.
+            wait_until(lambda: list_cached_pages(mapping) == [], "the pages of the expired lease are dropped")
             cached_pages = list_cached_pages(mapping)
-            resource.prlimit(process.pid, resource.RLIMIT_AS, limits)
-            wait_until(lambda: list_cached_pages(mapping) == [], "a thread has dropped the pages")
-    check_outcome(cached_pages, [])
+    assert cached_pages == []
