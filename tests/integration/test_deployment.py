@@ -157,4 +157,7 @@ def test_nodes_with_default_names_exchange_their_disks(start_cluster, tmp_path):
         start_unnamed_node(cluster, cluster.directory / "node.toml", addresses[name], disk_name, tmp_path)
     cluster.run("metadata", "wait")
     nodes = cluster.run_json("metadata", "list")
-    assert {node["name"]: node["address"] for node in nodes if node["state"] == "up"} == addresses
+    assert {node["name"]: node["address"] for node in nodes if node["state"] != "removed"} == addresses
+    # The first registration has displaced the other node, which is down until the root group's next probe.
+    wait_until(lambda: {node["name"]: node["address"] for node in cluster.run_json("metadata", "list")
+                        if node["state"] == "up"} == addresses, "all nodes are up")
