@@ -3,7 +3,9 @@
 #include <map>
 #include <ranges>
 
+#include "admin/cluster_view.h"
 #include "admin/moved_files.h"
+#include "protocol/tree_wait_messages.h"
 #include "simulation/files/file_cluster.h"
 
 namespace ridge {
@@ -64,6 +66,31 @@ SIMULATION_TEST_F(DirectoryWait, VisitsOnlyTheUnprotectedFilesOfTheTree) {
   EXPECT_EQ(co_await wait_for_directory(*client, 5min), Outcomes());
   EXPECT_EQ(co_await get_states(single_file), "in-sync in-sync");
   co_await expect_clean_check();
+}
+
+SIMULATION_TEST_F(DirectoryWait, ScanListsTheFilesOfADownTargetThatFailsMeanwhile) {
+  constexpr uint32_t kDownTargetsPhaseIndex = 4;
+  co_await create_tree({.storage_count = 2, .shard_count = 1});
+  // This file ends a page in the phase before that of the down targets.
+  const TestFile single_file = co_await put_file("tree/single", 10, kOneMirror);
+  const TestFile mirrored_file = co_await put_protected_file("tree/mirrored", 10, kTwoMirrors);
+  const std::string server_name =
+      co_await get_server(single_file, 1) == "storage-0" ? "storage-1" : "storage-0";
+  cluster->get_host(server_name).kill();
+  CO_ASSERT_ASSIGN(const ClusterView view, co_await fetch_cluster_view(get_connection()));
+  ListUnprotectedFilesRequest request{
+      .inode_id = tree_id, .map_epoch = view.map.epoch, .down_target_ids = view.unreachable_target_ids};
+  CO_ASSERT_EQ(request.down_target_ids.size(), 1U);
+  const ShardId shard_id = get_shard_id(mirrored_file.id);
+  while (request.cursor.phase_index < kDownTargetsPhaseIndex) {
+    CO_ASSERT_ASSIGN(const auto reply, co_await get_connection().call_shard(shard_id, request));
+    CO_ASSERT_EQ(std::ranges::count(reply.files, mirrored_file.id, &TreeFile::inode_id), 0);
+    request.cursor = reply.next_cursor.value();
+  }
+  co_await change_server(server_name, ServerAction::kFail);
+  CO_ASSERT_EQ(co_await wait_for_repair(), WaitOutcome::kUnplaceable);
+  CO_ASSERT_ASSIGN(const auto reply, co_await get_connection().call_shard(shard_id, request));
+  EXPECT_EQ(std::ranges::count(reply.files, mirrored_file.id, &TreeFile::inode_id), 1);
 }
 
 SIMULATION_TEST_F(DirectoryWait, WalksASmallTreeBesideManyUnprotectedFiles) {

@@ -22,6 +22,16 @@ enum class Phase : uint8_t { kUncheckedTargets, kLedger, kQueue, kDownTargets };
 constexpr std::array kPhases = {Phase::kUncheckedTargets, Phase::kLedger, Phase::kQueue, Phase::kLedger,
                                 Phase::kDownTargets};
 
+// Unlike mark_targets_down(), it also marks the `down_target_ids` that have failed since the scan began: the
+// failure moves their files into the queue, whose phase may have ended.
+ClusterMap make_outage_map(ClusterMap map, std::span<const TargetId> down_target_ids) {
+  for (const TargetId target_id : down_target_ids) {
+    if (map.find_target(target_id) != nullptr)
+      map.targets[to_integer(target_id) - 1].state = TargetState::kDown;
+  }
+  return map;
+}
+
 }  // namespace
 
 void UnprotectedFileScanner::add_handlers(RpcService& service) {
@@ -109,7 +119,7 @@ Task<Result<ListUnprotectedFilesRequest::Reply>> UnprotectedFileScanner::list_fi
   RIDGE_CO_TRY(co_await state_.adopt_map(request.map_epoch));
   std::optional<ClusterMap> marked_map;
   if (!request.down_target_ids.empty() || state_.map_tracker.has_down_target())
-    marked_map = mark_targets_down(shard.get_map(), request.down_target_ids);
+    marked_map = make_outage_map(shard.get_map(), request.down_target_ids);
   const ClusterMap* outage_map = marked_map ? &*marked_map : nullptr;
   ListUnprotectedFilesRequest::Reply reply{.estimated_file_count = estimate_file_count(outage_map)};
   if (request.is_estimate_only) co_return reply;
