@@ -282,6 +282,7 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [821](821-checkpoint-runs.md) Checkpoint runs of 5d4209b6 and 7ffb4314
 - [870](870-open-overload-issues.md) Four issues of overload that stay open
 - [895](895-cost-of-the-fixes.md) The cost of the bug fixes: checkpoint runs of dd35b1a8 and 7ffb4314
+- [940](940-release-runs.md) Release runs: checkpoint bursts of 095910cc and 7ffb4314
 
 ## Simulation and independent checks
 
