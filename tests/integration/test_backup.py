@@ -9,6 +9,7 @@ import pytest
 from acl_support import DEFAULT_ACL, set_acl
 
 from harness import Cluster, run_ridge, wait_until
+from known_issues import check_outcome, mark_known_issue
 
 META_NAMES = ("meta-0", "meta-1", "meta-2")
 
@@ -282,3 +283,19 @@ def test_memory_of_diff_does_not_grow_with_the_store(start_cluster, tmp_path, mo
                          "--keep-files").wait() == 0
     assert measure_peak_bytes(tmp_path / "full") - empty_bytes <= 32 * file_count
     assert list(temporary_directory.iterdir()) == []
+
+
+@pytest.mark.slow
+@mark_known_issue("repair wait does not wait for the permissions of partitions", is_deterministic=False)
+def test_fsck_accepts_partitions_immediately_after_a_restore(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2)
+    directories = [cluster.mount() / "large" for _ in range(2)]
+    directories[0].mkdir(mode=0o755)
+    for index in range(2100):
+        os.mkfifo(directories[index % 2] / f"fifo-{index}")
+    wait_until(lambda: directories[0].stat().st_nlink == 1, "the directory is partitioned")
+    cluster.run("backup", "create", tmp_path / "backup")
+    directories[0].chmod(0o700)
+    cluster.restore_backup(tmp_path / "backup")
+    report = cluster.run("fsck", exit_code=None).stdout
+    check_outcome(re.findall(b".*differs from its partition.*", report), [])

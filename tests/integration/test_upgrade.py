@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from file_trees import make_bytes
 from harness import BUILD_DIRECTORY, RIDGE, SOURCE_DIRECTORY, repeat_in_background, run_ridge, wait_until
+from known_issues import check_outcome, mark_known_issue
 
 NEXT_RIDGE = BUILD_DIRECTORY / "ridge-next"
 
@@ -141,23 +142,41 @@ def test_schema_may_only_grow(tmp_path, old_text, new_text, is_compatible):
     assert is_compatible or "raft::" in result.stderr
 
 
-def test_finalize_after_a_restore_knows_the_programs_of_running_servers(start_cluster, tmp_path):
-    cluster = start_cluster(storage_count=2, has_trash=True)
+def upgrade_and_back_up(cluster, backup_path):
     for name in cluster.list_nodes():
         cluster.run_local("kill", name)
         run_program(NEXT_RIDGE, cluster, "local", "start", cluster.directory, name)
-    cluster.run("backup", "create", tmp_path / "backup")
-    cluster.run_local("kill", "storage-0")
-    cluster.run_local("start", "storage-0")
+    cluster.run("backup", "create", backup_path)
+
+
+def restore_beside_running_servers(cluster, backup_path):
     cluster.run_local("wipe", "meta-0")
-    run_ridge("backup", "restore", tmp_path / "backup", "--config", cluster.directory / "node.toml",
+    run_ridge("backup", "restore", backup_path, "--config", cluster.directory / "node.toml",
               "--name", "meta-0", "--data", cluster.directory / "meta-0", program=NEXT_RIDGE)
     run_program(NEXT_RIDGE, cluster, "local", "start", cluster.directory, "meta-0")
     cluster.run("repair", "wait", "--timeout", "2m")
+
+
+def test_finalize_after_a_restore_knows_the_programs_of_running_servers(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    upgrade_and_back_up(cluster, tmp_path / "backup")
+    cluster.run_local("kill", "storage-0")
+    cluster.run_local("start", "storage-0")
+    restore_beside_running_servers(cluster, tmp_path / "backup")
     wait_until(lambda: "storage-1" not in get_upgrade_status(NEXT_RIDGE, cluster)["older_nodes"],
                "storage-1 has reported its version")
     result = run_program(NEXT_RIDGE, cluster, "upgrade", "finalize", "--disconnect-clients", exit_code=1)
     assert b"storage-0" in result.stderr
+
+
+@mark_known_issue("running servers report their versions some seconds after a restore",
+                  is_deterministic=False)
+def test_finalize_succeeds_immediately_after_a_restore(start_cluster, tmp_path):
+    cluster = start_cluster(storage_count=2, has_trash=True)
+    upgrade_and_back_up(cluster, tmp_path / "backup")
+    restore_beside_running_servers(cluster, tmp_path / "backup")
+    result = run_program(NEXT_RIDGE, cluster, "upgrade", "finalize", "--disconnect-clients", exit_code=None)
+    check_outcome(result.stderr if result.returncode else None, None)
 
 
 def test_mount_refuses_an_older_command_without_a_key(start_cluster, tmp_path):

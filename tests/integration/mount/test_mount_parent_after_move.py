@@ -2,10 +2,12 @@
 
 import contextlib
 import os
+import time
 from pathlib import Path
 from typing import Iterator
 
 import pytest
+from harness import repeat_in_background
 from known_issues import check_outcome, mark_known_issue
 from mount_support import mount_without_caller_access, start_python
 
@@ -109,6 +111,36 @@ def test_working_directory_stays_attached_after_an_indirect_o_path_open(start_cl
         FIRST_CALLS["o_path"](root / relative_path)
         (root / "archive/run").stat()
         check_outcome(os.readlink("/proc/self/cwd"), str(root / "archive/run"))
+
+
+@mark_known_issue("repeated moves beside a rename detach a working directory", is_deterministic=False)
+def test_getcwd_succeeds_in_a_moving_directory(start_cluster) -> None:
+    cluster = start_cluster(storage_count=2)
+    root, other_root = cluster.mount(), cluster.mount()
+    for name in ("first/run", "second", "third/local"):
+        (other_root / name).mkdir(parents=True)
+    paths = [root / "first/run", root / "second/run"]
+
+    def move_and_restore(source: Path, destination: Path) -> None:
+        for arguments in ((source, destination), (destination, source)):
+            with contextlib.suppress(OSError):
+                os.rename(*arguments)
+            time.sleep(0.003)
+
+    errors = set()
+    deadline = time.monotonic() + 10
+    with (repeat_in_background(lambda: move_and_restore(other_root / "first/run", other_root / "second/run")),
+          repeat_in_background(lambda: move_and_restore(root / "third/local", root / "first/local")),
+          repeat_in_background(lambda: [os.path.exists(path) for path in paths], 0.001)):
+        while not errors and time.monotonic() < deadline:
+            for path in paths:
+                with contextlib.suppress(OSError), contextlib.chdir(path):
+                    time.sleep(0.05)
+                    try:
+                        os.getcwd()
+                    except OSError as error:
+                        errors.add(error.strerror)
+    check_outcome(errors, set())
 
 
 @mark_known_issue("an unknown call may not survive a failed move of the directory's node")

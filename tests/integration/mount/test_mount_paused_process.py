@@ -21,7 +21,9 @@ from test_mount_kernel_copies import get_kernel_size
 
 PAGE_COUNT = 100
 SIZE = PAGE_COUNT * mmap.PAGESIZE
+STACK_BYTES = 256 << 20
 requires_shared_mappings = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="they need Linux 6.6")
+requires_no_sanitizer = pytest.mark.skipif(IS_SANITIZED, reason="it needs an unlimited address space")
 
 
 def list_cached_pages(mapping):
@@ -159,22 +161,51 @@ def test_paused_mount_does_not_copy_to_an_old_size(shared_cluster, directories, 
         check_outcome(get_kernel_size(reader) >= SIZE, True)
 
 
-@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer needs an unlimited address space")
+def mount_with_large_stacks(cluster, mount_point):
+    process = cluster.spawn("mount", "--foreground", mount_point,
+                            preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_STACK, (STACK_BYTES,) * 2))
+    wait_until(mount_point.is_mount, "it is mounted")
+    return process
+
+
+def deny_new_threads(process):
+    """Limits the address space of a process of `mount_with_large_stacks`."""
+    time.sleep(2)  # Idle helper threads end.
+    size_kib = int(re.findall(r"VmSize:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[0])
+    resource.prlimit(process.pid, resource.RLIMIT_AS, ((size_kib << 10) + STACK_BYTES // 2,) * 2)
+
+
+@requires_no_sanitizer
 def test_mount_without_threads_drops_pages_when_their_lease_expires(start_cluster, mount_point):
-    stack_bytes = 256 << 20
     cluster = start_cluster(storage_count=2)
     directory = cluster.mount() / "directory"
     directory.mkdir()
-    process = cluster.spawn("mount", "--foreground", mount_point,
-                            preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_STACK, (stack_bytes,) * 2))
-    wait_until(mount_point.is_mount, "it is mounted")
+    process = mount_with_large_stacks(cluster, mount_point)
     cached_pages = None
     # The file's close fails if the mount has exited.
     with contextlib.suppress(OSError), map_cached_file(directory, mount_point, mmap.MAP_PRIVATE) as mapping:
-        time.sleep(2)  # Idle helper threads end.
-        size_kib = int(re.findall(r"VmSize:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[0])
-        resource.prlimit(process.pid, resource.RLIMIT_AS, ((size_kib << 10) + stack_bytes // 2,) * 2)
+        deny_new_threads(process)
         with pause_processes(cluster.list_nodes()["meta-0"]["pid"]):
             wait_until(lambda: list_cached_pages(mapping) == [], "the pages of the expired lease are dropped")
             cached_pages = list_cached_pages(mapping)
     assert cached_pages == []
+
+
+@pytest.mark.slow
+@requires_no_sanitizer
+@mark_known_issue("a mount that cannot start a thread does not answer a recall", is_deterministic=False)
+def test_save_succeeds_beside_a_mount_without_threads(start_cluster, mount_point):
+    cluster = start_cluster(storage_count=2)
+    directory = cluster.mount() / "directory"
+    directory.mkdir()
+    process = mount_with_large_stacks(cluster, mount_point)
+    is_saved = False
+    with contextlib.suppress(OSError), map_cached_file(directory, mount_point, mmap.MAP_PRIVATE):
+        deny_new_threads(process)
+        try:
+            overwrite_file(directory)
+            is_saved = True
+        finally:
+            process.kill()  # The file's close must not wait for a thread.
+            process.wait()
+    check_outcome(is_saved, True)

@@ -9,11 +9,13 @@ import shutil
 import socket
 import stat
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from harness import Cluster, parse_json_lines, run_ridge, wait_until
+from known_issues import check_outcome, mark_known_issue
 from stored_files import describe_tree
 from test_lifecycle import list_pools
 
@@ -190,6 +192,29 @@ def test_quotas_count_open_unlinked_files_only_after_the_finalization(cluster: C
     assert measure_unlinked_file() == 0
     cluster.run("upgrade", "finalize")
     wait_until(lambda: measure_unlinked_file() >= 1000, "the shard counts an open unlinked file")
+
+
+@mark_known_issue("the first open after the finalization charges an unlinked file", is_deterministic=False)
+@pytest.mark.parametrize("cluster", ["0.5.0-ended-conversion"], indirect=True)
+def test_file_unlinked_before_the_finalization_opens_at_a_full_quota(cluster: Cluster) -> None:
+    cluster.run("mkdir", "ridge:/limited")
+    cluster.run("quota", "set", "ridge:/limited", "--bytes", "100M")
+    for name in ("file", "other"):
+        cluster.write_file(f"/limited/{name}", b"x" * (1 << 20))
+    path = cluster.mount() / "limited/file"
+    errors = set()
+    with open(path, "rb") as file:
+        path.unlink()
+        cluster.run("quota", "set", "ridge:/limited", "--bytes", "1M")
+        cluster.run("upgrade", "finalize")
+        for _ in range(20):  # The shard learns the new format version with a delay.
+            time.sleep(0.1)
+            try:
+                open(f"/proc/self/fd/{file.fileno()}", "rb").close()
+            except OSError as error:
+                errors.add(error.strerror)
+                break
+    check_outcome(errors, set())
 
 
 def test_retained_snapshot_is_restored(cluster: Cluster) -> None:
