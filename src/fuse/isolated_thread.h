@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/result.h"
+#include "fuse/thread_shortage.h"
 
 namespace ridge {
 
@@ -39,6 +40,7 @@ std::future<std::invoke_result_t<Function>> start_thread_with_retries(const Func
     try {
       return std::async(std::launch::async, function);
     } catch (const std::system_error&) {
+      handle_thread_shortage();
       std::this_thread::sleep_for(kRetryInterval);
     }
   }

@@ -1,7 +1,6 @@
 #include "fuse/mount.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -20,6 +19,7 @@
 #include "fuse/private_mount.h"
 #include "fuse/proc_inspector.h"
 #include "fuse/session.h"
+#include "fuse/thread_shortage.h"
 #include "runtime/real/real_runtime.h"
 #include "vfs/operations.h"
 
@@ -95,15 +95,6 @@ void terminate_on_failed_allocation() {
   });
 }
 
-// Without a thread, the mount cannot drop the pages of an expiring content lease, which would become stale.
-// Its exit frees its threads, and makes the watchdog drop them.
-void exit_if_pages_expire(const WatchdogProcess& watchdog) {
-  if (watchdog.get_deadline() > get_time() + kWatchdogTimeout) return;
-  spdlog::critical("the mount exits because it cannot start a thread to drop the pages of an expired lease");
-  spdlog::default_logger()->flush();
-  ::_exit(EXIT_FAILURE);
-}
-
 Task<> stop_on_signal(Event& stopped) {
   co_await get_real_runtime().wait_for_termination_signal();
   stopped.set();
@@ -118,11 +109,12 @@ Task<> finish_startup(MountContext& context, Event& initialized, const std::func
 Task<Status> serve_mount(Client& client, const MountOptions& options, WatchdogProcess& watchdog,
                          const std::function<void()>& report_ready) {
   RIDGE_CO_TRY(check_thread_limit());
+  set_thread_shortage_watchdog(&watchdog);
+  const absl::Cleanup clear_watchdog = [] { set_thread_shortage_watchdog(nullptr); };
   // The jobs of these pools wait for the event loop.
-  const ThreadPoolOptions pool_options{
-      .idle_timeout = kHelperIdleTimeout,
-      .may_run_on_caller = false,
-      .handle_failed_start = std::bind_front(exit_if_pages_expire, std::cref(watchdog))};
+  const ThreadPoolOptions pool_options{.idle_timeout = kHelperIdleTimeout,
+                                       .may_run_on_caller = false,
+                                       .handle_failed_start = handle_thread_shortage};
   ThreadPool refresh_threads(kMaxRefreshThreadCount, pool_options);
   ThreadPool notification_threads(kMaxNotificationThreadCount, pool_options);
   ThreadPool lock_threads(kMaxLockThreadCount, pool_options);

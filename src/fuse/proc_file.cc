@@ -9,6 +9,8 @@
 #include <system_error>
 #include <thread>
 
+#include "fuse/thread_shortage.h"
+
 namespace ridge {
 
 std::istringstream read_proc_file(pid_t thread_id, std::string_view file_name) {
@@ -31,6 +33,7 @@ std::istringstream read_proc_file(pid_t thread_id, std::string_view file_name) {
           if (::close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0) read_file();
         }).join();
       } catch (const std::system_error&) {
+        handle_thread_shortage();
         std::this_thread::sleep_for(kRetryInterval);
         continue;
       }
