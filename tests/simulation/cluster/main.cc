@@ -46,7 +46,7 @@ namespace {
 
 constexpr size_t kMaxReportedFailureCount = 3;
 // SIGVTALRM ends a run that loops without advancing virtual time.
-constexpr itimerval kSeedCpuLimit{.it_value = {.tv_sec = 120}};
+constexpr itimerval kSeedCpuLimit{.it_value = {.tv_sec = __has_feature(address_sanitizer) ? 1200 : 120}};
 
 class FailureCollector final : public testing::EmptyTestEventListener {
  public:

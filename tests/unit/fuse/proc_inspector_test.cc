@@ -14,6 +14,14 @@
 namespace ridge {
 namespace {
 
+class ProcInspectorDeathTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (::geteuid() != 0) GTEST_SKIP() << "setgroups() needs root";
+    if (__has_feature(undefined_behavior_sanitizer)) GTEST_SKIP() << "UBSan needs a pipe to check a vptr";
+  }
+};
+
 bool can_read_groups_without_descriptors() {
   const std::array<gid_t, 2> group_ids = {1001, 1002};
   ThreadPool threads(1);
@@ -25,8 +33,7 @@ bool can_read_groups_without_descriptors() {
   return std::ranges::equal(inspector.read_supplementary_groups(::gettid()), group_ids);
 }
 
-TEST(ProcInspectorDeathTest, ReadsGroupsAtTheDescriptorLimit) {
-  if (::geteuid() != 0) GTEST_SKIP() << "setgroups() needs root";
+TEST_F(ProcInspectorDeathTest, ReadsGroupsAtTheDescriptorLimit) {
   EXPECT_EXIT(std::_Exit(can_read_groups_without_descriptors() ? 0 : 1), testing::ExitedWithCode(0), "");
 }
 
@@ -54,8 +61,7 @@ bool can_read_credentials_after_a_shortage() {
   return !inspector.read_linux_capabilities(::gettid()).user_ids.empty();
 }
 
-TEST(ProcInspectorDeathTest, WaitsForDescriptors) {
-  if (::geteuid() != 0) GTEST_SKIP() << "setgroups() needs root";
+TEST_F(ProcInspectorDeathTest, WaitsForDescriptors) {
   EXPECT_EXIT(std::_Exit(can_read_credentials_after_a_shortage() ? 0 : 1), testing::ExitedWithCode(0), "");
 }
 
@@ -82,8 +88,7 @@ bool can_read_groups_after_a_shortage_of_threads() {
   return is_limited && std::ranges::equal(inspector.read_supplementary_groups(::gettid()), group_ids);
 }
 
-TEST(ProcInspectorDeathTest, WaitsForAThreadAtTheDescriptorLimit) {
-  if (::geteuid() != 0) GTEST_SKIP() << "setgroups() needs root";
+TEST_F(ProcInspectorDeathTest, WaitsForAThreadAtTheDescriptorLimit) {
   EXPECT_EXIT(std::_Exit(can_read_groups_after_a_shortage_of_threads() ? 0 : 1), testing::ExitedWithCode(0),
               "");
 }
