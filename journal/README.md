@@ -300,3 +300,4 @@ A higher number is later. [bugs/](bugs) has the cause and the fix of each bug.
 - [380](380-independent-check.md) Independent, model-run check with power loss
 - [461](461-kernel-model.md) Mounts in the simulation
 - [740](740-time-of-ci.md) The time of CI
+- [945](945-checks-of-the-release.md) Checks of release 0.6.0

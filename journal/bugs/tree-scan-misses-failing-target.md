@@ -18,4 +18,4 @@ The index of a failed target has a chunk until its blob is replaced.
 **Cost.** A scan that overlaps such a failure reads that target's files, as it would have without the failure.
 
 **Limit.** If a file fails, the command does not repeat the wait. So its list can still omit the files of a server that
-stopped after the scan began.
+[has just stopped](failed-wait-omits-stopped-servers.md).

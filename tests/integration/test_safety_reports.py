@@ -7,6 +7,7 @@ from collections.abc import Callable
 from file_trees import MIB, make_bytes
 import pytest
 from harness import COMMAND_TIMEOUT_S, Cluster, wait_until
+from known_issues import check_outcome, mark_known_issue
 
 
 def test_resync_wait_follows_the_servers_that_are_down(start_cluster: Callable[..., Cluster]) -> None:
@@ -82,3 +83,17 @@ def test_failed_disk_is_named_until_it_is_replaced(start_cluster: Callable[..., 
     os.rename(target["directory"], target["directory"] + "-removed")
     cluster.run_local("start", "storage-0")
     wait_until(lambda: not cluster.get_status()["failed_disks"], "the new disk is up")
+
+
+@mark_known_issue("a wait with a failed file does not probe the servers", is_deterministic=False)
+def test_failed_wait_reports_the_files_of_stopped_servers(start_cluster):
+    cluster = start_cluster("--failure-delay", "1h", storage_count=2)
+    cluster.run("mkdir", "ridge:/tree")
+    for name, mirror_count in (("single", 1), ("mirrored", 2)):
+        cluster.run("policy", "set", "ridge:/tree", "-N", mirror_count)
+        cluster.write_file(f"/tree/{name}", bytes(70_000))
+    cluster.run("resync", "wait", "ridge:/tree/mirrored")
+    cluster.run_local("kill", "storage-1")
+    result = cluster.run("resync", "wait", "ridge:/tree", "--timeout", "4s", exit_code=None)
+    assert result.returncode != 0
+    check_outcome(b"mirrored" in result.stdout + result.stderr, True)

@@ -4,7 +4,7 @@ import subprocess
 from collections.abc import Callable
 
 import pytest
-from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, Cluster
+from harness import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, IS_SANITIZED, Cluster
 
 
 def run_test_program(cluster: Cluster, directory: str, test_filter: str) -> None:
@@ -54,6 +54,7 @@ def test_exit_saves_buffered_writes_or_flags_their_file(start_cluster):
     assert [row["path"] for row in cluster.run_json("lost", "list", exit_code=None)] == ["/limited/file"]
 
 
+@pytest.mark.skipif(IS_SANITIZED, reason="the C program lacks the C++ runtime of the sanitizer")
 @pytest.mark.parametrize("options", [(), ("--tls",)], ids=["plain", "tls"])
 def test_exit_saves_the_writes_of_handlers_from_before_dlopen(start_cluster, options):
     cluster = start_cluster(*options, storage_count=2)

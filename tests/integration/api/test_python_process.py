@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from api_environment import PACKAGE_DIRECTORY, connect_file_system
-from harness import COMMAND_TIMEOUT_S, wait_until
+from harness import COMMAND_TIMEOUT_S, IS_SANITIZED, wait_until
 
 PRELUDE = """
 import os, signal, sys, threading, ridgefs
@@ -312,6 +312,7 @@ for umask in (0o077, 0o002):
         assert modes == {("directory", 0o777 & ~umask), ("file", 0o666 & ~umask)}
 
 
+@pytest.mark.skipif(IS_SANITIZED, reason="UBSan needs a pipe to check a vptr")
 def test_last_umask_applies_without_a_free_descriptor(shared_cluster, store_directory):
     program = """
 import resource

@@ -7,6 +7,7 @@ import re
 from pathlib import Path
 
 import pytest
+from harness import IS_SANITIZED
 from mount_support import mount_in_foreground, open_descriptor, start_python
 
 FILE_SIZE = 2 * mmap.PAGESIZE + 100
@@ -75,6 +76,7 @@ def test_store_of_the_initial_value_after_a_write_back_is_saved(directories):
             assert (directories[1] / "file").read_bytes() == value
 
 
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer retains freed memory")
 def test_spliced_pages_do_not_accumulate_in_the_mount(start_cluster, mount_point):
     file_size = 1 << 30
     mount_process = mount_in_foreground(start_cluster(storage_count=1), mount_point)
